@@ -14,7 +14,9 @@ use super::{AnswerStatus, JobError};
 use crate::logging::LogError;
 use hashfold_archive::ArchiveError;
 use hashfold_control::{EndState, JobEntry};
-use hashfold_model::{Coverage, Hash, Location, Map, Member, REPLICA_COUNT, Set, TenantId};
+use hashfold_model::{
+    Answer, Coverage, Graph, Hash, Location, Map, Member, REPLICA_COUNT, Set, TenantId,
+};
 use hashfold_replication::LocateError;
 use std::time::Duration;
 use tokio::time::timeout;
@@ -123,14 +125,12 @@ impl Jobs {
         }
         // Every poll of every client joins the same job, until more nodes fail.
         let seed = [&entry.id.0[..], &self.get_view().version().to_le_bytes()].concat();
-        let recomputing = timeout(
-            RECOMPUTATION_TIMEOUT,
-            self.run_evaluation_job(tenant, entry.id, &graph, &seed),
-        );
+        let recomputing =
+            timeout(RECOMPUTATION_TIMEOUT, self.recompute_outputs(entry, &graph, seed));
         let message = format!("the lost outputs of job {} are being recomputed", entry.id);
         let mut answers = match recomputing.await.map_err(|_| JobError::Unavailable(message))? {
             Err(JobError::UnknownObjects(_)) => return Ok(report),
-            result => result?.0,
+            result => result?,
         };
         // A recomputation may expose a determinism fault. A lost input leaves the hashes valid.
         answers.retain(|answer| !matches!(answer.status, AnswerStatus::Failed(_)));
@@ -142,6 +142,26 @@ impl Jobs {
             }
         }
         Ok(report)
+    }
+
+    /// Joins the evaluation with `seed`. If that has failed, and the inputs are readable now, they may
+    /// have been uploaded again since, so it joins a second one.
+    async fn recompute_outputs(
+        &self,
+        entry: &JobEntry,
+        graph: &Graph,
+        mut seed: Vec<u8>,
+    ) -> Result<Vec<Answer>, JobError> {
+        let tenant = entry.spec.tenant;
+        let (answers, _) = self.run_evaluation_job(tenant, entry.id, graph, &seed).await?;
+        if answers.iter().any(|answer| matches!(answer.status, AnswerStatus::Failed(_))) {
+            let inputs = Vec::from_iter(list_stored_objects(graph).map(|(_, hash)| hash));
+            if self.replication.are_closures_readable(tenant, &inputs).await {
+                seed.push(1);
+                return Ok(self.run_evaluation_job(tenant, entry.id, graph, &seed).await?.0);
+            }
+        }
+        Ok(answers)
     }
 
     /// A publication shows neither that this job executed a step twice, nor that an output without

@@ -690,3 +690,37 @@ async fn the_packs_of_a_finished_job_survive_any_minority_after_removals() {
     })
     .await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_second_wait_recomputes_results_whose_lost_input_was_uploaded_again() {
+    let mut cluster = Cluster::start(7).await;
+    let (input, input_hash) = upload_inputs(&mut cluster, 2).await.remove(1);
+    let mut lines = vec![cluster.upload_module("toolbox").await, input];
+    for index in 0..300 {
+        let command = format!("concatenate {index}");
+        lines.push(create_step(&index.to_string(), "toolbox", &command, &["input-1"]));
+    }
+    let report = cluster.run_lines(&lines).await;
+    let count_lost_results = |cluster: &Cluster| {
+        let results = report.outputs.iter().map(|answer| answer.get_result().unwrap());
+        results.filter(|result| count_copies(cluster, &result.hash) == 0).count()
+    };
+    wait_until_ok_to_stop(&cluster, None).await;
+    let holders =
+        Vec::from_iter((0..7).filter(|node| cluster.nodes[node].store().is_durable(&input_hash)));
+    // Only the durable copies of the input and the results survive these restarts.
+    for node in 0..7 {
+        cluster.crash_node(node);
+        cluster.start_node(node).await;
+    }
+    wait_until_ok_to_stop(&cluster, None).await;
+    replace_disks(&mut cluster, &holders).await;
+    wait_until_repaired(&cluster).await;
+    cluster.wait_for_report(report.status.job).await;
+    assert!(count_lost_results(&cluster) > 0, "no result is lost with its input");
+
+    upload_inputs(&mut cluster, 2).await;
+    cluster.upload_module("toolbox").await;
+    cluster.wait_for_report(report.status.job).await;
+    assert_eq!(count_lost_results(&cluster), 0);
+}
