@@ -17,9 +17,13 @@ lack of evidence for a no. A peer reports no membership during its replay, and a
 
 ## Fix
 
-A member has moved if its newest address is neither the local one nor on the disk. That includes the entries that are not replayed
-yet, or else a moved node's own backup would be refused. An outdated disk keeps asking until a peer with a lease answers, and applies for
-admission only then. Before it accepts a rollback, it checks the newest membership of all voters, and waits 30 s for those that have none.
+A member has moved if its newest address is neither the local one nor the last on the disk. That includes the entries that are not
+replayed yet, or else a moved node's own backup would be refused. An outdated disk keeps asking until a peer with a lease answers, and
+applies for admission only then. Before it accepts a rollback, it checks the newest membership of all voters, and waits 30 s for those
+that have none.
+
+The first version accepted every address on the disk, since a peer may lag. Its independent check then lost 21 of 100 uploads, with
+nodes that moved, moved back and moved again. Only that check's script tested the correction, and no regression test does.
 
 ## Test
 
@@ -29,5 +33,4 @@ in `crates/hashfold/tests/membership.rs`. `backups_of_moved_nodes_are_restored_a
 ## Cost
 
 While any peer knows of a move, a copy from before it starts only at the member's latest address. The restore of a majority takes 30 s
-longer if a voter has an empty disk. A member that has moved back to an earlier address may still go unnoticed, if the old machine has
-not yet replayed the first move.
+longer if a voter has an empty disk. A rolling backup during which a node moved thus needs that node's address, which it did not before.

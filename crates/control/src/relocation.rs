@@ -95,8 +95,15 @@ impl<'a> RelocationCheck<'a> {
         pending().await
     }
 
-    /// Whether the member's address in `membership` is neither local nor in `stored_addresses`.
+    /// Whether the member's address in `membership`, which must be the cluster's newest, is neither
+    /// local nor the last of `stored_addresses`. The member may have returned to an earlier one.
     pub fn has_successor(&self, membership: &Membership, stored_addresses: &[String]) -> bool {
+        let last_index = stored_addresses.len().saturating_sub(1);
+        self.has_unknown_address(membership, &stored_addresses[last_index..])
+    }
+
+    /// Whether the member's address in `membership` is neither local nor in `stored_addresses`.
+    fn has_unknown_address(&self, membership: &Membership, stored_addresses: &[String]) -> bool {
         let address = self.find_other_address(membership).filter(|_| !self.peers.is_empty());
         address.is_some_and(|address| !stored_addresses.contains(&address))
     }
@@ -121,12 +128,16 @@ impl<'a> RelocationCheck<'a> {
             for _ in 0..self.peers.len() {
                 let Some((membership, has_lease)) = self.query_next_peer().await else { continue };
                 self.membership = membership;
-                let has_moved = self.has_successor(&self.membership, stored_addresses);
-                if has_lease || has_moved && is_at_stored_address {
-                    return has_moved;
+                if has_lease {
+                    return self.has_successor(&self.membership, stored_addresses);
+                }
+                if is_at_stored_address
+                    && self.has_unknown_address(&self.membership, stored_addresses)
+                {
+                    return true;
                 }
             }
-            if self.has_successor(&self.membership, stored_addresses) {
+            if self.has_unknown_address(&self.membership, stored_addresses) {
                 return true;
             }
             let mut peers =
