@@ -25,5 +25,4 @@ Only an empty file with one link keeps its inode. Any other is replaced by a ren
 
 ## Cost
 
-After a second write to an open `NamedTemporaryFile`, its descriptor still read the first output, until
-[a later fix](reused-temporary-file-keeps-first-output.md).
+After a second write to an open `NamedTemporaryFile`, its descriptor still reads the first output. The path has the second.

@@ -6,16 +6,5 @@ A seed can change its meaning with any commit, so each was traced on the commit 
 | --- | --- | --- | --- |
 | 44001532 | bb58cb4 | A returned result is lost. | [The sweep removed objects of retained jobs](../bugs/removal-before-loss-is-recorded.md) whose records had lost their pins with three disks, before the ledger listed that loss. The seed also fails on ce44c10, and passes with the fix. |
 | 44042224 | bb58cb4 | A returned result stays `unavailable`. | Four of nine nodes have failed: one is isolated, one cannot send, one has a full disk and one is wiped. The object's record is unreachable, and `wait` does not compute the result again. No fix was attempted. |
-| 42010990 | e811cb7, bb58cb4 | A new upload cannot be deleted. | The deletion succeeds, but a read then stays `unavailable` instead of "not found". Two nodes are down, and a third still counts as a lost disk 330 s after its replacement. See below. |
+| 42010990 | e811cb7, bb58cb4 | A new upload cannot be deleted. | The deletion succeeds, but a read then stays `unavailable` instead of "not found". Two nodes are down, and a third still counts as a lost disk 330 s after its replacement. [That is fixed](../bugs/disk-ledger-outruns-confirmation.md). |
 | 42010902 | e811cb7, bb58cb4 | A result is never confirmed or faulted. | The audit is wrong. `check_suspect_results` lists the retained results once. One job then expires, and a node becomes suspect. A released job's results [stay `unconfirmed`](../../docs/guarantees.md). The audit should skip a result that is no longer retained, as `check_reruns` does. |
-
-## A replaced disk counts as lost after its repair
-
-In seed 42010990, the placement is never confirmed after node 1 gets a new disk. A draining node refuses the survey for 15 s, apparently
-while one of its calls waits for a node that is cut off. Nevertheless every node then reports that no repair is pending, so the audit
-allows two more failures. Further faults follow at once. With those two nodes down, some keys have three doubtful candidates, which
-[blocks every later confirmation](leads.md#hangs-refusals-and-costs). No answer is wrong.
-
-The likely cause, found by reading: `update_disk_ledger` calls `confirm_placement` so that searches stop counting a lost disk before the
-ledger reports it as repaired. But that call also returns `Ok` if the survey fails, and the ledger is then updated regardless. No fix was
-attempted. The seed passes on ce44c10, where its run differs, but that code is the same.

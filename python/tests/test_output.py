@@ -204,34 +204,6 @@ def test_empty_temporary_file_has_the_netcdf_output(lazy: xr.Dataset, tmp_path: 
     assert not list(tmp_path.iterdir())
 
 
-def test_temporary_file_has_each_netcdf_output(lazy: xr.Dataset, tmp_path: Path) -> None:
-    with tempfile.NamedTemporaryFile(dir=tmp_path) as file:
-        writes: Any = [("tas", "w", ["tas"]), ("pr", "a", ["tas", "pr"]), ("pr", "w", ["pr"])]
-        for name, mode, names in writes:
-            lazy[[name]].to_netcdf(file.name, mode=mode)
-            expected_ctime = os.fstat(file.fileno()).st_ctime_ns
-            with pytest.raises(ValueError, match="unexpected encoding"):
-                lazy.to_netcdf(file.name, encoding={"tas": {"unknown": 1}})
-            assert os.fstat(file.fileno()).st_ctime_ns == expected_ctime
-            file.seek(0)
-            assert file.read() == Path(file.name).read_bytes()
-            xr.testing.assert_equal(xr.load_dataset(file.name), SERIES[names])
-    assert not list(tmp_path.iterdir())
-
-
-@pytest.mark.parametrize("mode", ["rb", "r+b"])
-def test_second_descriptor_of_a_temporary_file_keeps_its_contents(
-    lazy: xr.Dataset, tmp_path: Path, mode: str
-) -> None:
-    with tempfile.NamedTemporaryFile(dir=tmp_path) as file:
-        lazy.to_netcdf(file.name)
-        expected = file.read()
-        with Path(file.name).open(mode) as stream:
-            (lazy + 1).to_netcdf(file.name)
-            assert stream.read() == expected
-        xr.testing.assert_equal(xr.load_dataset(file.name), SERIES + 1)
-
-
 def test_earlier_netcdf_writer_does_not_change_the_output(lazy: xr.Dataset, tmp_path: Path) -> None:
     # The classic format takes no file lock.
     options: Any = {"path": tmp_path / "output.nc", "format": "NETCDF3_64BIT", "engine": "netcdf4"}

@@ -4,7 +4,6 @@ import contextlib
 import ctypes
 import errno
 import fcntl
-import gc
 import hashlib
 import os
 import shutil
@@ -194,11 +193,12 @@ def read_file_identity(path: Path) -> tuple[int, int, int] | None:
     return status.st_ino, status.st_size, status.st_mtime_ns
 
 
-def has_writable_descriptor(path: Path) -> bool:
-    """Whether `path` has one link, and is open for writing here, but not by HDF5."""
+def is_open_empty_file(path: Path) -> bool:
+    """Whether `path` is empty, has one link, and is open for writing here, but not by HDF5."""
     with contextlib.suppress(OSError), path.open("rb") as stream:
         status = os.fstat(stream.fileno())
-        if status.st_nlink > 1:
+        # A reader or a writer of earlier contents need not hold a lock.
+        if status.st_size > 0 or status.st_nlink > 1:
             return False
         for descriptor in map(int, os.listdir("/dev/fd")):
             with contextlib.suppress(OSError):
@@ -209,37 +209,18 @@ def has_writable_descriptor(path: Path) -> bool:
     return False
 
 
-def is_unshared_temporary_file(path: Path) -> bool:
-    """Whether a `NamedTemporaryFile` here is all that has `path` open or mapped, in any process."""
-    wrapper_type = tempfile._TemporaryFileWrapper
-    for item in gc.get_referrers(wrapper_type):
-        # A closed file raises `ValueError`, and only Linux has leases.
-        with contextlib.suppress(AttributeError, OSError, ValueError):
-            if type(item) is wrapper_type:
-                descriptor = item.file.fileno()
-                if os.path.samestat(os.fstat(descriptor), path.stat()):
-                    # An `open` during the lease would send `SIGIO`, which terminates a process.
-                    fcntl.fcntl(descriptor, fcntl.F_SETSIG, signal.SIGURG)
-                    # A write lease is refused if the file has another open file description.
-                    fcntl.fcntl(descriptor, fcntl.F_SETLEASE, fcntl.F_WRLCK)
-                    fcntl.fcntl(descriptor, fcntl.F_SETLEASE, fcntl.F_UNLCK)
-                    return True
-    return False
-
-
 @contextlib.contextmanager
-def keep_inode(path: Path) -> Iterator[Path]:
+def keep_inode(path: Path) -> Iterator[None]:
     """After the block has replaced `path`, its earlier inode gets the new contents and the name.
 
-    So an open `NamedTemporaryFile` has the output, and `path` never names a partial file. The
-    block must first make the yielded path a hard link of `path`.
+    So an open `NamedTemporaryFile` has the output, and `path` never names a partial file.
     """
-    is_empty = path.stat().st_size == 0
     link = create_staging_directory(path) / path.name
     try:
-        yield link
-        # A reader or a writer of earlier contents need not hold a lock.
-        if link.exists() and (is_empty or is_unshared_temporary_file(link)):
+        with contextlib.suppress(OSError):
+            os.link(path, link)
+        yield
+        if link.exists():
             with defer_termination():
                 shutil.copyfile(path, link)
                 sync_file(link)
@@ -249,13 +230,11 @@ def keep_inode(path: Path) -> Iterator[Path]:
 
 
 @contextlib.contextmanager
-def exclude_writers(path: Path, keeps_contents: bool) -> Iterator[Path | None]:
-    """Waits for this package's writers. HDF5's are refused, or refuse this one, by their lock.
-
-    Yields the link path of `keep_inode` if this process has `path` open for writing.
-    """
+def exclude_writers(path: Path, keeps_contents: bool) -> Iterator[None]:
+    """Waits for this package's writers. HDF5's are refused, or refuse this one, by their lock."""
     with lock_output(path), contextlib.ExitStack() as stack:
-        link = stack.enter_context(keep_inode(path)) if has_writable_descriptor(path) else None
+        if is_open_empty_file(path):
+            stack.enter_context(keep_inode(path))
         if keeps_contents and path.exists():
             try:
                 fcntl.flock(stack.enter_context(path.open("rb")), fcntl.LOCK_SH | fcntl.LOCK_NB)
@@ -264,7 +243,7 @@ def exclude_writers(path: Path, keeps_contents: bool) -> Iterator[Path | None]:
             except OSError:
                 # The file system has no locks.
                 pass
-        yield link
+        yield
 
 
 @contextlib.contextmanager
@@ -274,15 +253,9 @@ def stage_files(paths: Sequence[Path], keeps_contents: bool) -> Iterator[list[Pa
         finish_abandoned_transactions(paths[0].parent, paths)
     paths = [path.resolve() for path in paths]
     with contextlib.ExitStack() as stack:
-        links = {}
         for path in sorted(set(paths))[:MAX_LOCKED_FILE_COUNT]:
-            if link := stack.enter_context(exclude_writers(path, keeps_contents)):
-                links[path] = link
+            stack.enter_context(exclude_writers(path, keeps_contents))
         yield stack.enter_context(stage_locked_files(paths, keeps_contents))
-        # A link changes the `st_ctime` of a file that a failed write must leave valid as an input.
-        for path, link in links.items():
-            with contextlib.suppress(OSError):
-                os.link(path, link)
 
 
 @contextlib.contextmanager

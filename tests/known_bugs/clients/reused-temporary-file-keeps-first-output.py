@@ -1,9 +1,10 @@
-"""An open file must have the latest output of `to_netcdf`, as it does with xarray alone.
+"""An open temporary file must have the latest output of `to_netcdf`, as it does with xarray alone.
 
 With `--control`, there is only one write.
 """
 
 import io
+import tempfile
 
 import xarray as xr
 from array_library import IS_CONTROL, compare_values, open_lazily, run_cases
@@ -11,7 +12,7 @@ from array_library import IS_CONTROL, compare_values, open_lazily, run_cases
 
 def test_second_write(directory):
     dataset = open_lazily(xr.Dataset({"days": ("cell", [1.0, 2.0])}), directory / "input.nc")
-    with (directory / "output.nc").open("w+b") as file:
+    with tempfile.NamedTemporaryFile(dir=directory, suffix=".nc") as file:
         if not IS_CONTROL:
             dataset.to_netcdf(file.name)
         (dataset + 1).to_netcdf(file.name)
