@@ -350,17 +350,18 @@ async fn check_deletion_after_record_loss(waits_for_repair: bool) {
     wait_until_ok_to_stop(&cluster, None).await;
     let view = cluster.get_gateway().control().subscribe_view().borrow().clone();
     replace_disks(&mut cluster, &view.select_holders(hash.get_prefix())).await;
-    // A node that is not up yet would make the search for the record inconclusive.
-    wait_until("the new disks hold replicas", async || {
-        cluster.nodes.values().all(|node| {
-            let view = node.control().subscribe_view().borrow().clone();
-            let holders = view.members().iter().filter(|member| member.can_hold_replicas());
-            holders.filter(|member| member.incarnation > 0).count() == 3
-        })
-    })
-    .await;
     if waits_for_repair {
         wait_until_repaired(&cluster).await;
+    } else {
+        // A node that is not up yet would make the search for the record inconclusive.
+        wait_until("the new disks hold replicas", async || {
+            cluster.nodes.values().all(|node| {
+                let view = node.control().subscribe_view().borrow().clone();
+                let holders = view.members().iter().filter(|member| member.can_hold_replicas());
+                holders.filter(|member| member.incarnation > 0).count() == 3
+            })
+        })
+        .await;
     }
     upload_inputs(&mut cluster, 1).await;
     assert_eq!(delete_input(&cluster).await, expected);
