@@ -23,7 +23,7 @@ applies for admission only then. Before it accepts a rollback, it checks the new
 that have none.
 
 The first version accepted every address on the disk, since a peer may lag. Its independent check then lost 21 of 100 uploads, with
-nodes that moved, moved back and moved again. Only that check's script tested the correction, and no regression test does.
+[nodes that moved, moved back and moved again](old-machines-return-after-move-back.md).
 
 ## Test
 

@@ -149,3 +149,95 @@ impl<'a> RelocationCheck<'a> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::entry::Applicant;
+    use crate::rollback_markers::RollbackMarkers;
+    use crate::shared::LeaseStatus;
+    use crate::state::State;
+    use crate::suspension::SuspendDetector;
+    use crate::table::LocalTable;
+    use crate::{Bootstrap, NodeDescriptor};
+    use hashfold_store::SimulatedDisk;
+    use hashfold_transport::Tasks;
+    use hashfold_transport::simulated::SimulatedNetwork;
+    use tokio::time::{Instant, timeout};
+
+    const LOCAL_INDEX: NodeIndex = 0;
+    const PEER_INDEX: NodeIndex = 1;
+    const ADDRESS_A: &str = "host-a:1";
+    const ADDRESS_B: &str = "host-b:1";
+    /// What `list_stored_addresses` returns before a move to B and the move back are replayed.
+    const STORED_ADDRESSES: [&str; 3] = [ADDRESS_A, ADDRESS_B, ADDRESS_A];
+    const CHECK_TIMEOUT: Duration = Duration::from_secs(60);
+    const LEASE_DURATION: Duration = Duration::from_secs(3600);
+
+    /// The state after `move_count` moves of the member `LOCAL_INDEX`, which alternates from A to B.
+    fn create_state(move_count: u64) -> State {
+        let address = if move_count.is_multiple_of(2) { ADDRESS_A } else { ADDRESS_B };
+        let founders = [(LOCAL_INDEX, address), (PEER_INDEX, "peer:1")].map(|(index, address)| {
+            let (endpoint, failure_domain) = Default::default();
+            let descriptor =
+                NodeDescriptor { address: address.into(), endpoint, slot_count: 1, failure_domain };
+            Applicant { index, disk_nonce: 0, descriptor }
+        });
+        let bootstrap =
+            Bootstrap { tenant_name: "default".into(), admin_token_hash: <_>::default() };
+        let mut state = State::create_initial(1, founders.into(), &bootstrap);
+        Arc::make_mut(&mut state.membership).version += move_count;
+        state
+    }
+
+    /// A node that only answers `fetch_rollback_status`. It has no driver, so it replays nothing.
+    fn create_node(network: &SimulatedNetwork, index: NodeIndex) -> Arc<Shared> {
+        let (tasks, disk) = (Tasks::simulated(), Arc::new(SimulatedDisk::new(index.into())));
+        let transport = network.attach(index, &tasks);
+        let table = LocalTable::open(disk.clone(), tasks.clone(), Arc::default()).unwrap();
+        let markers = RollbackMarkers::open(disk).unwrap();
+        let detector = SuspendDetector::new(|| Duration::ZERO, LEASE_DURATION);
+        let node =
+            Arc::new(Shared::new(transport, tasks, table, markers, Arc::default(), detector));
+        crate::rollback::register_handlers(&node);
+        node
+    }
+
+    /// The check of the machine at A. `RelocationCheck::new` lists no peers in a simulation.
+    fn create_check(shared: &Shared) -> RelocationCheck<'_> {
+        let membership = create_state(0).membership;
+        RelocationCheck { shared, local_address: ADDRESS_A, membership, peers: [PEER_INDEX].into() }
+    }
+
+    /// The result of `has_member_moved` with a peer that has applied `move_count` moves, or `None`
+    /// if it is still pending after `CHECK_TIMEOUT` of simulated time.
+    async fn run_check(move_count: u64, has_lease: bool) -> Option<bool> {
+        let network = SimulatedNetwork::new(1);
+        let [node, peer] = [LOCAL_INDEX, PEER_INDEX].map(|index| create_node(&network, index));
+        peer.publish_state(&create_state(move_count));
+        let expires_at = has_lease.then(|| Instant::now() + LEASE_DURATION);
+        peer.publish_lease(LeaseStatus { expires_at, propagated_index: 0 });
+        let (mut check, stored_addresses) =
+            (create_check(&node), STORED_ADDRESSES.map(String::from));
+        timeout(CHECK_TIMEOUT, check.has_member_moved(PEER_INDEX, &stored_addresses)).await.ok()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn repeated_move_is_detected_by_a_peer_with_a_lease() {
+        assert_eq!(run_check(2, true).await, Some(false), "the member is at A");
+        assert_eq!(run_check(3, true).await, Some(true), "the member is at B again");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn repeated_move_is_detected_in_the_surveyed_membership() {
+        let node = create_node(&SimulatedNetwork::new(1), LOCAL_INDEX);
+        let (check, stored_addresses) = (create_check(&node), STORED_ADDRESSES.map(String::from));
+        assert!(!check.has_successor(&create_state(2).membership, &stored_addresses));
+        assert!(check.has_successor(&create_state(3).membership, &stored_addresses));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn earlier_address_from_a_peer_without_a_lease_is_inconclusive() {
+        assert_eq!(run_check(1, false).await, None);
+    }
+}
