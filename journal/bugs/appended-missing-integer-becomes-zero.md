@@ -22,8 +22,8 @@ NetCDF variable is encoded as its readers will decode it (`adopt_stored_encoding
 A first version downloaded the extremes of each streamed variable, although a write to a bucket must download no result
 (`test_nodes_write_zarr_chunks`). The nodes now compare them, and the client reads them only if they are out of range.
 
-Three cases are not checked: Dask variables, the range of `_Unsigned` values with a fill value, which xarray casts earlier, and
-a streamed NaN that becomes a boolean.
+Two cases are not checked: Dask variables, and the range of `_Unsigned` values with a fill value, which xarray casts earlier.
+A streamed NaN that becomes a boolean has [its own check](streamed-nan-becomes-true.md).
 
 ## Test
 

@@ -88,6 +88,23 @@ def test_streamed_append_wraps_no_value(tmp_path: Path, monkeypatch: pytest.Monk
     np.testing.assert_array_equal(load_output(tmp_path, "zarr").tas, [np.nan, 16383.5, -16384])
 
 
+@pytest.mark.parametrize("zarr_format", [2, 3])
+@pytest.mark.parametrize("options", [{"append_dim": "x"}, {"mode": "a"}])
+def test_streamed_missing_value_is_refused_by_a_boolean_array(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, zarr_format: int, options: Any
+) -> None:
+    monkeypatch.setattr(zarr_output, "MIN_STREAMED_BYTES", 0)
+    data = open_values(tmp_path, [0, 1, np.inf])
+    write_output(data < 1, tmp_path, "zarr", zarr_format=zarr_format)
+    for incomplete in ((data > 0).where(data > 0), data.where(data < 0)):
+        with pytest.raises(hashfold.InvalidInputError, match=r"(?s)stored as bool.*nan.*'tas'"):
+            write_output(incomplete, tmp_path, "zarr", **options)
+        assert load_output(tmp_path, "zarr").tas.values.tolist() == [True, False, False]
+    for complete in (data, open_values(tmp_path, [0, 1, 1])):
+        write_output(complete, tmp_path, "zarr", **options)
+        assert load_output(tmp_path, "zarr").tas.values[-3:].tolist() == [False, True, True]
+
+
 @pytest.mark.parametrize("engine", ["zarr", "netcdf4"])
 @pytest.mark.parametrize("dtype", ["M8[s]", "m8[s]"])
 @pytest.mark.parametrize("encoding", [{}, {"dtype": "int64"}, {"dtype": "int32", "_FillValue": -9}])

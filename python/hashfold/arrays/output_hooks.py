@@ -251,16 +251,30 @@ def remove_inexact_computations(variables: Mapping[Any, xr.Variable]) -> dict[An
     return variables
 
 
-def is_within_range(variable: xr.Variable, dtype: np.dtype[Any]) -> bool:
+def is_true_on_cluster(condition: xr.Variable) -> bool:
     """Downloads no result: a step fails if it converts a missing value to an integer."""
-    limits = np.iinfo(dtype)
-    low, high = (item.astype(np.float64).round() for item in (variable.min(), variable.max()))
-    checked = low.where((low >= float(limits.min)) & (high <= float(limits.max))).astype(dtype)
+    checked = condition.astype(np.float64).where(condition).astype(np.int8)
     try:
         compute_on_cluster(xr.Dataset({"range_check": checked}))
     except StepFailedError:
         return False
     return True
+
+
+def find_unsafe_values(variable: xr.Variable, dtype: np.dtype[Any]) -> xr.Variable | None:
+    """Examples of the values of the lazy `variable` that a cast to `dtype` may silently change."""
+    if dtype.kind == "b":
+        is_complete = variable.notnull().all()
+        # The download tells a missing value from another failure of the job.
+        if variable.dtype.kind != "f" or is_true_on_cluster(is_complete) or is_complete.compute():
+            return None
+        return xr.Variable("missing", [np.nan], variable.attrs, variable.encoding)
+    # A step fails on a missing integer, but wraps one that is out of range.
+    limits = np.iinfo(dtype)
+    low, high = (item.astype(np.float64).round() for item in (variable.min(), variable.max()))
+    if is_true_on_cluster((low >= float(limits.min)) & (high <= float(limits.max))):
+        return None
+    return encodings.compute_extremes(variable)
 
 
 @install_hook("encode", NonStringCoder)
@@ -274,14 +288,9 @@ def cast_variable(original: Original, coder: Any, variable: xr.Variable, name: A
         and cast.dtype.kind in "biu"
         and not np.can_cast(variable.dtype, cast.dtype)
     ):
-        if (
-            is_lazy(variable)
-            and cast.dtype.kind != "b"
-            and not is_within_range(variable, cast.dtype)
-        ):
-            # A step fails on a missing value, but wraps one that is out of range.
-            extremes = encodings.compute_extremes(variable)
-            encodings.check_integer_cast(extremes, original(coder, extremes, name))
+        if is_lazy(variable):
+            if (examples := find_unsafe_values(variable, cast.dtype)) is not None:
+                encodings.check_integer_cast(examples, original(coder, examples, name))
         elif variable.chunks is None:
             encodings.check_integer_cast(variable, cast)
     return cast
