@@ -262,3 +262,54 @@ def test_added_variable_keeps_the_stored_time_bounds(tmp_path: Path, engine: str
 def test_variable_is_added_beside_an_array_without_dimension_names(tmp_path: Path) -> None:
     zarr.open_group(tmp_path / "output").create_array("other", shape=(3,), dtype="f8")
     write_output(open_values(tmp_path, [1.0, 2.0]), tmp_path, "zarr", mode="a")
+
+
+def assign_units(data: xr.Dataset, **units: Any) -> xr.Dataset:
+    data = data.copy()
+    for name, value in units.items():
+        data[name].attrs["units"] = value
+    return data
+
+
+@pytest.mark.parametrize("protocol", ["", "memory://"])
+@pytest.mark.parametrize("zarr_format", [2, 3])
+@pytest.mark.parametrize(("group", "streamed_bytes"), [(None, 0), ("model", 1 << 20)])
+def test_replaced_zarr_variable_gets_its_new_units(
+    tmp_path: Path,
+    monkeypatch: pytest.MonkeyPatch,
+    protocol: str,
+    zarr_format: int,
+    group: str | None,
+    streamed_bytes: int,
+) -> None:
+    monkeypatch.setattr(zarr_output, "MIN_STREAMED_BYTES", streamed_bytes)
+    store = f"{protocol}{tmp_path}/output"
+    data = open_values(tmp_path, [273.0, 283.0])
+    first = assign_units(data.assign_coords(x=[1000, 2000]), tas="K", x="m")
+    second = assign_units((data - 273).assign_coords(x=[1, 2]), tas="degC", x="km")
+
+    def check_store(expected: xr.Dataset) -> None:
+        for consolidated in (True, False):
+            stored = xr.load_dataset(store, engine="zarr", group=group, consolidated=consolidated)
+            xr.testing.assert_equal(stored, expected.compute())
+            assert (stored.tas.units, stored.x.units) == (expected.tas.units, expected.x.units)
+            assert stored.tas.hashfold_computation
+
+    first.to_zarr(store, group=group, zarr_format=zarr_format)
+    with monkeypatch.context() as patch, pytest.raises(ZeroDivisionError):
+        patch.setattr(zarr_output.ZarrWriter, "finish_writes", lambda _: 1 / 0)
+        second.to_zarr(store, group=group, mode="a")
+    check_store(first)
+    second.to_zarr(store, group=group, mode="a")
+    check_store(second)
+
+
+def test_zarr_variable_keeps_units_that_a_write_does_not_outdate(tmp_path: Path) -> None:
+    data = open_values(tmp_path, [1.0, 2.0]).assign_coords(x=[1, 2], lag=("x", TIMES - TIMES[0]))
+    write_output(assign_units(data, tas="K", x="m"), tmp_path, "zarr")
+    write_output(data, tmp_path, "zarr", mode="a")
+    write_output(assign_units(data, tas="kelvin"), tmp_path, "zarr", mode="a")
+    write_output(assign_units(data.rename(tas="pr"), x="km"), tmp_path, "zarr", mode="a")
+    stored = load_output(tmp_path, "zarr")
+    assert (stored.tas.units, stored.x.units) == ("K", "m")
+    xr.testing.assert_equal(stored.tas, data.tas.compute())

@@ -454,6 +454,14 @@ def write_zarr_variables(
             writer.attribute_changes.append(change)
         else:
             zarr_output.set_computation(group.store, *change)
+    replaces_arrays = existing and store._append_dim is None and store._write_region is None
+    # `mode="r+"` promises to change no metadata.
+    if writer is not None and replaces_arrays and store._mode != "r+":
+        stored = relabeling.open_variables(existing, store.open_store_variable)
+        for name, units in relabeling.find_changed_units(stored, variables).items():
+            zarr_output.set_attribute(
+                group.store, existing[name].path, group.metadata.zarr_format, "units", units
+            )
 
 
 @install_hook("add", ArrayWriter)

@@ -6,7 +6,7 @@ from collections.abc import Callable, Hashable, Iterable, Mapping
 import xarray as xr
 
 from hashfold.arrays import appending
-from hashfold.arrays.combining import differs_by_rounding
+from hashfold.arrays.combining import differs_by_rounding, normalize_attribute
 from hashfold.arrays.encodings import apply_encoding, create_time_coder
 from hashfold.errors import InvalidInputError
 
@@ -58,12 +58,10 @@ def open_variables(
     return variables
 
 
-def check_shared_coordinates(
-    stored: Mapping[Hashable, xr.Variable],
-    variables: Mapping[Hashable, xr.Variable],
-    has_values: Callable[[Hashable], bool] = lambda _: True,
-) -> None:
-    """`stored` has the output's variables, undecoded. `has_values` is false for a template's."""
+def find_kept_owners(
+    stored: Mapping[Hashable, xr.Variable], variables: Mapping[Hashable, xr.Variable]
+) -> dict[Hashable, list[Hashable]]:
+    """By coordinate, the data variables in `stored` that a write of `variables` leaves."""
     auxiliary_names = appending.list_coordinate_names(stored, {})
     bounds_names = {str(item.attrs.get("bounds")) for item in stored.values()}
     owners: dict[Hashable, list[Hashable]] = {}
@@ -72,6 +70,16 @@ def check_shared_coordinates(
         if is_data and owner not in variables:
             for name in {*item.dims, *appending.list_coordinate_names({}, item.attrs)}:
                 owners.setdefault(name, []).append(owner)
+    return owners
+
+
+def check_shared_coordinates(
+    stored: Mapping[Hashable, xr.Variable],
+    variables: Mapping[Hashable, xr.Variable],
+    has_values: Callable[[Hashable], bool] = lambda _: True,
+) -> None:
+    """`stored` has the output's variables, undecoded. `has_values` is false for a template's."""
+    owners = find_kept_owners(stored, variables)
     for name, new in variables.items():
         if name not in owners or name not in stored:
             continue
@@ -83,6 +91,22 @@ def check_shared_coordinates(
                 f"relabel the stored variables {relabeled_names}; align the new data with the "
                 "output, rename the coordinate, or write to another group"
             )
+
+
+def find_changed_units(
+    stored: Mapping[Hashable, xr.Variable], variables: Mapping[Hashable, xr.Variable]
+) -> dict[Hashable, str]:
+    """The new `units` of the arrays in `stored` that the encoded `variables` replace."""
+    changed_units = {}
+    # A coordinate's units also apply to the variables that the write leaves.
+    for name in (stored.keys() & variables.keys()) - find_kept_owners(stored, variables).keys():
+        earlier, new = (item[name].attrs.get("units") for item in (stored, variables))
+        # Times are written in the stored units and calendar.
+        if earlier is None or new is None or " since " in str(new):
+            continue
+        if normalize_attribute(str(earlier)) != normalize_attribute(str(new)):
+            changed_units[name] = str(new)
+    return changed_units
 
 
 def select_unchanged_times(

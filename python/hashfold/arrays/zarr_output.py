@@ -109,7 +109,18 @@ def remove_manifests(target: Any) -> None:
 def set_computation(
     store: Store, path: str, zarr_format: int, hash: str, backups: list[Backup] | None = None
 ) -> None:
-    """Sets the attribute of the array `path`, also in the consolidated metadata.
+    set_attribute(store, path, zarr_format, COMPUTATION_ATTRIBUTE, hash, backups)
+
+
+def set_attribute(
+    store: Store,
+    path: str,
+    zarr_format: int,
+    attribute: str,
+    value: str,
+    backups: list[Backup] | None = None,
+) -> None:
+    """Sets `attribute` of the array `path`, also in the consolidated metadata.
 
     Zarr would save all the metadata that it has read earlier, and so undo an append.
     """
@@ -123,8 +134,8 @@ def set_computation(
         attributes = document = None if stored is None else json.loads(stored.to_bytes())
         for key in keys:
             attributes = (attributes or {}).get(key)
-        if attributes is not None and attributes.get(COMPUTATION_ATTRIBUTE, "") != hash:
-            attributes[COMPUTATION_ATTRIBUTE] = hash
+        if attributes is not None and attributes.get(attribute, "") != value:
+            attributes[attribute] = value
             if backups is not None and stored is not None:
                 backups.append(Backup(name, stored, document))
             write_json(StorePath(store, name), document)
