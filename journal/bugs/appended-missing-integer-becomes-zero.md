@@ -34,3 +34,6 @@ A streamed NaN that becomes a boolean has [its own check](streamed-nan-becomes-t
 
 A narrowed variable in memory takes one more temporary copy. A streamed one takes one more job, which finds its minimum and maximum.
 A store of integers without a fill value must be created again before it can take a missing value.
+
+A template of NaN with an integer encoding and no fill value is refused too, although later regions might have filled it. Accepting a
+constant with `compute=False` was tried and left out, because the independent check then stored a real result of 40000 as -25536.

@@ -16,7 +16,7 @@ ignored every address in that list, since a peer may lag. So it took the second 
 
 ## Fix
 
-Since a52c387, `has_successor` ignores only the local address and the last one on the disk. It is called only with the membership of a peer
+Since b774cd7, `has_successor` ignores only the local address and the last one on the disk. It is called only with the membership of a peer
 that has a lease, or with the newest of all voters. An answer from a peer without a lease is still compared with every stored address.
 
 ## Test

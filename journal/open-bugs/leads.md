@@ -18,6 +18,7 @@ The independent tests saw these once, or found them by reading. Each needs a scr
   nested structured fields, and an index beyond 32 bits in `take` without `mode`.
 - A write does not check the casts of Dask variables, or of `_Unsigned` values with a fill value. Nor does it check whether a `region`
   or a parent group relabels stored variables. A user's own `xarray.concat` may round coordinates.
+- Zarr writes with `mode="r+"`, `region`, or deferred or distributed Dask variables keep the stored units without a check.
 - `SIGKILL`, or a request that is in flight during an undo, can leave a rewrite's uncommitted chunks in a bucket.
 - `get -o s3://…` over an earlier Zarr store keeps the keys that the new store omits, so a chunk of fill values reads as the earlier one.
 - `decode_coords="all"` loses `grid_mapping` on output. `-o s3a://…` and `run -o -` create local directories.
