@@ -27,5 +27,5 @@ the two tests of checks in `crates/scheduler/src/progress/tests/larger_workers.r
 ## Cost
 
 A check that fits on no other worker now ends instead of waiting for space: the job or `verify` fails with the message about disk space,
-and a sampled check is omitted. A refusal still counts as a lost worker, whose delay postpones the failure: the second job failed
-after 39 to 106 s in five runs of a debug build. On 437c4ec, the first job succeeded.
+and a sampled check is omitted. The second job failed after 39 to 106 s in five runs of a debug build, and after 38 s with
+[a later fix](step-on-reduced-disks-never-fails.md). On 437c4ec, the first job succeeded.

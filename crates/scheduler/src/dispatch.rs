@@ -163,7 +163,10 @@ impl Dispatcher {
         }
         self.capacities = capacities;
         let gone = self.workers.keys().filter(|node| !self.can_execute(**node));
-        gone.copied().collect::<Vec<_>>().into_iter().for_each(|node| self.reset_worker(node));
+        gone.copied()
+            .collect::<Vec<_>>()
+            .into_iter()
+            .for_each(|node| self.reset_worker(node, false));
         true
     }
 
@@ -183,13 +186,13 @@ impl Dispatcher {
     }
 
     /// Takes back every step of a worker that has forgotten them or cannot be reached.
-    fn reset_worker(&mut self, node: NodeIndex) {
+    fn reset_worker(&mut self, node: NodeIndex, is_disk_full: bool) {
         let Some(worker) = self.workers.get_mut(&node) else { return };
         worker.outbox = Outbox::default();
         let last_contact = worker.last_contact;
         for step in std::mem::take(&mut worker.steps) {
             if self.find_worker(step) == Some(node) {
-                self.losses.record_loss(step, (node, last_contact), self.now);
+                self.losses.record_loss(step, (node, last_contact), self.now, is_disk_full);
                 self.unassign_step(step, Some(node));
                 self.has_returned_steps = true;
             }
@@ -261,17 +264,22 @@ impl Dispatcher {
     }
 
     /// `status` is `None` if the call that carried an assignment failed.
-    pub fn handle_reply(&mut self, node: NodeIndex, status: Option<WorkerStatus>) {
+    pub fn handle_reply(
+        &mut self,
+        node: NodeIndex,
+        status: Option<WorkerStatus>,
+        is_disk_full: bool,
+    ) {
         let worker = self.workers.entry(node).or_default();
         worker.is_call_in_flight = false;
         let Some(status) = status else {
             self.quarantine.insert(node, self.now + QUARANTINE);
-            return self.reset_worker(node);
+            return self.reset_worker(node, is_disk_full);
         };
         if worker.status.is_some_and(|known| known.session != status.session) {
             worker.earlier_totals = worker.get_totals(worker.status_time);
             worker.status = None;
-            self.reset_worker(node);
+            self.reset_worker(node, false);
         }
         self.update_status(node, status);
         if !self.workers[&node].outbox.is_empty() {

@@ -274,8 +274,8 @@ impl RunDriver {
                 self.progress.handle_report(node, Arc::unwrap_or_clone(report));
             }
             Event::AssignmentReply { node, status, is_provisional } => {
-                self.progress.handle_assignment_reply(node, status.ok());
                 self.progress.record_refusal(node, status.err());
+                self.progress.handle_assignment_reply(node, status.ok());
                 // Events are handled only after `Start`, so the next assignment confirms the run.
                 if is_provisional {
                     self.progress.request_contact(node);

@@ -9,6 +9,8 @@ use std::time::Duration;
 
 /// In this time, workers can evict their caches, and other jobs can free their values.
 const FULL_DISK_TIMEOUT: Duration = Duration::from_secs(15);
+/// After one worker has blamed the job, a step waits this long for the workers that do not.
+const UNABLE_WORKER_TIMEOUT: Duration = Duration::from_secs(300);
 /// A step is not tried on every worker of a large cluster.
 const MAX_FAILED_WORKER_COUNT: usize = 8;
 const FULL_DISK_MESSAGE: &str = "the job's live intermediate results exceed the free disk space of \
@@ -28,6 +30,11 @@ impl FullDisks {
     /// Whether `node` refuses steps until other data leaves its disk.
     pub fn is_filled_by_other_data(&self, node: NodeIndex) -> bool {
         self.refusals.get(&node) == Some(&false)
+    }
+
+    /// Whether the last reply of `node` was `Refusal::DiskFull`.
+    pub fn is_refusing(&self, node: NodeIndex) -> bool {
+        self.refusals.contains_key(&node)
     }
 
     /// Gives the next execution of `step` the whole `FULL_DISK_TIMEOUT`, on every worker.
@@ -75,10 +82,35 @@ impl Progress {
     }
 
     /// A full worker refuses calls, which can take the step from it before its report arrives.
-    pub(super) fn handle_full_disk(&mut self, node: NodeIndex, step: StepIndex, is_assignee: bool) {
+    fn accepts_late_report(&self, step: StepIndex) -> bool {
         let state = &self.steps[step];
         let must_run = !state.is_settled() || state.is_lost() || self.checks.is_pending(step);
-        if !is_assignee && (state.cause.is_some() || !must_run) {
+        must_run && state.cause.is_none()
+    }
+
+    /// A worker reports `Unable` for a full disk too, until it blames the job.
+    pub(super) fn handle_unable_worker(
+        &mut self,
+        node: NodeIndex,
+        step: StepIndex,
+        is_assignee: bool,
+    ) {
+        if !(is_assignee || self.full_disks.is_refusing(node) && self.accepts_late_report(step)) {
+            return;
+        }
+        if let Some((first_time, nodes)) = self.full_disks.step_failures.get_mut(&step)
+            && self.dispatcher.now >= *first_time + UNABLE_WORKER_TIMEOUT
+        {
+            nodes.insert(node);
+        }
+        if self.rotate_step(step, node, is_assignee) && self.dispatcher.find_worker(step).is_none()
+        {
+            self.attempts.delay_step(step, self.dispatcher.now, u8::MAX);
+        }
+    }
+
+    pub(super) fn handle_full_disk(&mut self, node: NodeIndex, step: StepIndex, is_assignee: bool) {
+        if !is_assignee && !self.accepts_late_report(step) {
             return;
         }
         let (FullDisks { refusals, step_failures, .. }, now) =
@@ -92,10 +124,27 @@ impl Progress {
             || workers.all(|node| nodes.contains(&node) || refusals.contains_key(&node));
         if is_exhausted && now >= *first_time + FULL_DISK_TIMEOUT {
             self.abort_step(step, FULL_DISK_MESSAGE);
-        } else if is_assignee {
-            self.retry_on_other_node(step, node);
         } else {
-            self.exclude_node(step, node);
+            self.rotate_step(step, node, is_assignee);
         }
+    }
+
+    /// Excludes `failed_node` for `step`. If no worker remains, it lifts the oldest exclusion and returns
+    /// true. The planner would otherwise always choose the same worker, and no other would report.
+    fn rotate_step(&mut self, step: StepIndex, failed_node: NodeIndex, is_assignee: bool) -> bool {
+        if is_assignee {
+            self.retry_on_other_node(step, failed_node);
+        }
+        let exclusions = &mut self.attempts.open_attempt(step).excluded_nodes;
+        exclusions.retain(|node| *node != failed_node);
+        let workers = self.dispatcher.capacities().iter().map(|worker| worker.node);
+        let others = workers.filter(|n| *n != failed_node && self.checks.allows_node(step, *n));
+        let has_failed = |node| exclusions.contains(&node) || self.full_disks.is_refusing(node);
+        let is_other = |node: &NodeIndex| others.clone().any(|other| other == *node);
+        let oldest_node = exclusions.iter().copied().find(is_other);
+        let next_node = oldest_node.filter(|_| others.clone().all(has_failed));
+        exclusions.retain(|node| Some(*node) != next_node);
+        exclusions.push(failed_node);
+        next_node.is_some()
     }
 }

@@ -30,6 +30,7 @@ impl Progress {
             }
             StepResult::Faulted => self.fail_step(step, StepError::DeterminismFault),
             StepResult::DiskFull => self.handle_full_disk(node, step, is_assignee),
+            StepResult::Unable => self.handle_unable_worker(node, step, is_assignee),
             _ if !is_assignee => {}
             StepResult::Aborted(message, spending) => {
                 self.add_spending(step, spending);
@@ -43,7 +44,6 @@ impl Progress {
                 self.needs_replanning = true;
             }
             StepResult::Missing(missing) => self.handle_missing_input(node, step, missing),
-            StepResult::Unable => self.retry_on_other_node(step, node),
             StepResult::ExceedsMemory { larger_worker, message } => {
                 self.move_to_larger_worker(step, (node, larger_worker), &message);
             }
@@ -102,7 +102,7 @@ impl Progress {
         self.retry_on_other_node(step, node);
     }
 
-    pub(super) fn exclude_node(&mut self, step: StepIndex, failed_node: NodeIndex) {
+    fn exclude_node(&mut self, step: StepIndex, failed_node: NodeIndex) {
         let exclusions = &mut self.attempts.open_attempt(step).excluded_nodes;
         if !exclusions.contains(&failed_node) {
             exclusions.push(failed_node);

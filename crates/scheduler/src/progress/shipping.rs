@@ -46,9 +46,9 @@ impl Progress {
         self.dispatcher.handle_report(node, report.status);
     }
 
-    /// `status` is `None` if the call that carried an assignment failed.
+    /// `status` is `None` if the call that carried an assignment failed. Call `record_refusal` first.
     pub fn handle_assignment_reply(&mut self, node: NodeIndex, status: Option<WorkerStatus>) {
-        self.dispatcher.handle_reply(node, status);
+        self.dispatcher.handle_reply(node, status, self.full_disks.is_refusing(node));
     }
 
     /// Finds the workers that have missed a message. Call it periodically.

@@ -234,3 +234,23 @@ async fn check_fails_only_if_its_result_fits_on_no_second_disk() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn step_fails_after_five_minutes_if_other_files_fill_most_of_every_disk() {
+    let (capacity_bytes, free_bytes) = (16 << 20, 6 << 20);
+    let mut cluster = Cluster::start_with_options(5, limit_memory).await;
+    let mut lines = create_fan_in(&mut cluster, 1, 0).await;
+    // A worker's refusals end before the step has been executed on all the others.
+    let command = format!("spin 100000000 generate {} 0", 9 << 20);
+    lines[1] = create_step("part-0", "toolbox", &command, &[]);
+    for disk in (0..5).map(|node| cluster.get_disk(node)) {
+        disk.set_capacity(Some(capacity_bytes));
+        let bytes = vec![1; (capacity_bytes - disk.get_used_bytes() - free_bytes) as usize];
+        disk.create_file("unrelated").unwrap().write_at(0, &bytes).unwrap();
+    }
+    let start_time = tokio::time::Instant::now();
+    let report = cluster.run_lines(&lines).await;
+    assert!(get_error(&report, 0).contains("exceed the free disk space"), "{report:?}");
+    let elapsed_s = start_time.elapsed().as_secs();
+    assert!((300..400).contains(&elapsed_s), "the job failed after {elapsed_s} s");
+}

@@ -2,6 +2,7 @@
 
 mod claims;
 mod dispatch;
+mod full_disks;
 mod larger_workers;
 mod misses;
 mod origins;

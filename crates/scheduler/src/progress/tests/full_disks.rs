@@ -1,0 +1,93 @@
+//! The retries of a step whose result fits on no worker's disk.
+
+use super::*;
+use crate::Refusal;
+
+const STEP: StepIndex = 0;
+const WORKER_COUNT: u32 = 5;
+
+fn start_single_step() -> Progress {
+    let mut scenario = Scenario::default();
+    scenario.add_step("large", &[]);
+    scenario.start_run(WORKER_COUNT)
+}
+
+/// Advances the time until the step has a worker or is aborted.
+fn wait_for_assignment(progress: &mut Progress) {
+    progress.update_plan();
+    while progress.count_assigned_steps() == 0 && progress.find_abort().is_none() {
+        progress.set_time(progress.dispatcher.now + Duration::from_millis(100));
+        progress.release_delayed_steps();
+        progress.update_plan();
+    }
+}
+
+/// Ends each execution after 3 s with `create_result(node, elapsed_s)`. Returns the seconds until the
+/// step is aborted, or `None` after an hour.
+fn measure_abort_time(mut create_result: impl FnMut(NodeIndex, u64) -> StepResult) -> Option<u64> {
+    let mut progress = start_single_step();
+    while progress.find_abort().is_none() && progress.dispatcher.now.as_secs() < 3600 {
+        progress.set_time(progress.dispatcher.now + Duration::from_secs(3));
+        let node = progress.get_assignee(STEP);
+        let result = create_result(node, progress.dispatcher.now.as_secs());
+        progress.report_step(node, (STEP, Binding::default()), result);
+        wait_for_assignment(&mut progress);
+    }
+    progress.find_abort().map(|_| progress.dispatcher.now.as_secs())
+}
+
+#[test]
+fn step_is_aborted_after_every_worker_has_waited_for_space() {
+    let abort_time_s =
+        measure_abort_time(
+            |_, elapsed_s| {
+                if elapsed_s < 300 { StepResult::Unable } else { StepResult::DiskFull }
+            },
+        );
+    assert!(matches!(abort_time_s, Some(315..340)), "{abort_time_s:?}");
+}
+
+#[test]
+fn worker_that_never_blames_the_job_delays_the_abort_by_five_minutes() {
+    for exhausted_node in 0..WORKER_COUNT {
+        let abort_time_s = measure_abort_time(|node, _| {
+            if node == exhausted_node { StepResult::Unable } else { StepResult::DiskFull }
+        });
+        assert!(matches!(abort_time_s, Some(300..340)), "{abort_time_s:?}");
+    }
+}
+
+#[test]
+fn step_rotates_through_the_workers_with_a_delay_while_none_blames_the_job() {
+    let mut execution_counts = [0; WORKER_COUNT as usize];
+    let abort_time_s = measure_abort_time(|node, _| {
+        execution_counts[node as usize] += 1;
+        StepResult::Unable
+    });
+    assert_eq!(abort_time_s, None);
+    assert!(
+        execution_counts.iter().all(|count| (175..185).contains(count)),
+        "{execution_counts:?}"
+    );
+}
+
+#[test]
+fn refusals_that_precede_the_reports_neither_double_the_delay_nor_stop_the_rotation() {
+    let mut progress = start_single_step();
+    let mut execution_counts = [0; WORKER_COUNT as usize];
+    for _ in 0..50 {
+        let node = progress.get_assignee(STEP);
+        execution_counts[node as usize] += 1;
+        progress.record_refusal(node, None);
+        progress.handle_assignment_reply(node, Some(WorkerStatus::default()));
+        let failure_time = progress.dispatcher.now + Duration::from_secs(1);
+        progress.set_time(failure_time);
+        progress.record_refusal(node, Some(Refusal::DiskFull { is_caused_by_job: false }));
+        progress.handle_assignment_reply(node, None);
+        progress.report_step(node, (STEP, Binding::default()), StepResult::Unable);
+        wait_for_assignment(&mut progress);
+        let delay = progress.dispatcher.now - failure_time;
+        assert!(delay <= Duration::from_secs(2), "{delay:?}");
+    }
+    assert!(execution_counts.iter().all(|count| *count >= 5), "{execution_counts:?}");
+}
