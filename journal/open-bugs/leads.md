@@ -39,8 +39,11 @@ The independent tests saw these once, or found them by reading. Each needs a scr
 
 - The name of a bucket store's lock ignores the endpoint, since two spellings of one server must exclude each other. So a stuck write
   also blocks one to the same path on another server.
-- With `execute_twice`, a job took 39 to 106 s to fail on full disks, because a refusal counts as a lost worker.
+- With `execute_twice`, a job takes about 38 s instead of 15 s to fail on full disks. The cause is not isolated.
   `is_waiting_for_disk_space` counts a check's executor.
+- A rolling backup of three nodes did not serve with one empty disk, probably for the cause of
+  [two empty disks among five](rolling-restore-with-two-empty-disks.md). The survey also cannot call an empty voter at a new address.
+- An arbitration does not repeat a third execution that was aborted.
 - `queue_output` can alternate between two failing holders. `full_disks.rs` never resets `step_failures`, and ignores workers that are down.
 - A resumed job can wait for graph memory on one node while others have room.
 - A tenant's limits on queued steps and unfinished jobs refuse an auditor's `eval`, `verify`, `receipt` and `export`. The timeout of
