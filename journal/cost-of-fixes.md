@@ -1,8 +1,8 @@
 # What the fixes cost
 
-This compares the release 437c4ec with bb58cb4, which adds the correctness fixes. A one-step job takes about 0.9 ms (17%) longer, and
-every timed run of it was slower than every run of the release. The medians of `audit` are 4% higher for the first run, 6% for the upload,
-15% for the next night and 24% for the unchanged graph. Their ranges overlap.
+This compares the release 437c4ec with 2ca6597, which adds the correctness fixes. A one-step job takes about 1 ms (21%) longer, and
+every timed run of it was slower than every run of the release. The medians of `audit` are 9% higher for the first run, 1% for the upload,
+and 19% for the next night and the unchanged graph. The ranges of the first two overlap.
 
 ## Method
 
@@ -20,6 +20,23 @@ The commits alternated, 437c4ec first, for one warm-up round and five timed roun
 ## Results
 
 Each figure is the median of the five timed runs, with the minimum and maximum. `audit` has 200,000 steps, and a run of `latency` has 300 jobs.
+
+| case | 437c4ec | 2ca6597 | change | ranges overlap |
+| --- | --- | --- | --- | --- |
+| `audit`, first run, s | 1.353 (1.229 to 1.526) | 1.479 (1.411 to 1.858) | +9% | yes |
+| `audit`, unchanged, s | 0.084 (0.072 to 0.091) | 0.100 (0.093 to 0.107) | +19% | no |
+| `audit`, next night, s | 0.195 (0.186 to 0.221) | 0.233 (0.223 to 0.267) | +19% | no |
+| `audit`, upload of 1.1 GB, s | 3.199 (3.168 to 3.275) | 3.224 (3.219 to 3.457) | +1% | yes |
+| `audit`, next night's upload of 21 MB, s | 0.114 (0.104 to 0.138) | 0.123 (0.121 to 0.173) | +8% | yes |
+| `latency`, p50, ms | 4.71 (4.57 to 5.21) | 5.72 (5.34 to 6.80) | +21% | no |
+| `latency`, p99, ms | 7.73 (6.47 to 8.76) | 10.77 (10.02 to 13.46) | +39% | no |
+
+In the warm-up round, 437c4ec and 2ca6597 took 1.549 and 1.657 s for the first run, 0.224 and 0.272 s for the next night, 4.314 and
+3.612 s for the upload, and 5.48 and 5.96 ms for the one-step job at p50.
+
+## The measurement of bb58cb4
+
+That commit lacks the later fixes, and was timed by the same method.
 
 | case | 437c4ec | bb58cb4 | change | ranges overlap |
 | --- | --- | --- | --- | --- |
