@@ -32,8 +32,6 @@ The independent tests saw these once, or found them by reading. Each needs a scr
 - In a user's function, NaN becomes 0 as an integer, and so does a negative float as `uint8`. NumPy leaves both undefined.
 - After a rollback, a delayed deletion may take a later upload if the log has lost that deletion itself, or the uploaded tree's root
   ([why](../bugs/delayed-deletion-after-lost-epochs.md)).
-- In one of five load runs with cut links, the request for a job's report answered "was released or has expired", and the checker
-  objected. Its history was not kept, and two repetitions passed. It may have raced with a release.
 
 ## Hangs, refusals and costs
 
