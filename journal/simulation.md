@@ -198,6 +198,20 @@ Each campaign ran 101,640 new seeds, after the fixes for the previous one. Two f
 | 10034403 | One node had damaged files and another a full disk, and three nodes had joined. A new upload was deleted, and reads of it then answered "unavailable" for 300 s. | Open, and not traced. |
 | 11250162 | After a node's removal and the loss of two others, a node kept a copy of a deleted object that had no grant. | Open, and not traced. |
 
+## Campaigns after 437c4ec
+
+| commit | first seed | seeds | failures |
+| --- | --- | --- | --- |
+| a7966a4 | 24,000,000 | 3,000 | 24001141: an upload [took effect after a deletion answered "not found"](bugs/upload-appears-after-not-found.md). |
+| 9c13727 | 25,000,000 | 2,400 | One: the audit required a job's outputs after four of seven disks were lost. |
+| ce44c10 | 41,000,000 | 16,000 | Five, which are fixed. |
+| e811cb7 | 42,000,000 | about 38,000 | 42010990, which is fixed, and 42010902, where the audit is wrong. |
+| bb58cb4 | 44,000,000 | about 47,000 | 44001532, which is fixed, and 44042224. |
+| 2ca6597 | 44,000,000 | 100,000 | 44042224, 44050961 and 44071406, which are [open](open-bugs/failing-seeds.md). |
+
+The last campaign repeats the range of the one before, so that no failure is left behind. Every broken build was caught: five of the
+scheduling builds on 2ca6597, and the others on 007e0ac. `no-pack` was reported by only one of 200 seeds.
+
 ## Earlier campaigns
 
 On commit 0debf48, 77 of the 100,000 seeds from 3,000,000 failed. None returned a wrong result, and 57 kept a copy that nothing

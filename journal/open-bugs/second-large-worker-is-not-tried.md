@@ -6,3 +6,5 @@ Before that fix, it failed with a message about memory.
 
 By reading, the survey names only workers with three quarters of the largest budget, and the run gives up at that worker's second report.
 No fix was tried. The request for a larger worker could list the workers that have reported a full disk.
+
+The script has passed in every later run, although nothing fixed that cause, so it may miss its trigger.
