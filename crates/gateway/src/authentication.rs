@@ -121,9 +121,13 @@ async fn identify_caller(gateway: &Gateway, token: &str) -> Result<Caller> {
     find_caller(gateway, token)
 }
 
-/// Consults only this node's state, which may be stale. Use it only for the node's own counters.
-pub fn identify_caller_locally(gateway: &Gateway, headers: &HeaderMap) -> Result<Caller> {
-    find_caller(gateway, find_token(headers)?)
+/// Accepts a token from this node's state, which may be stale. Use it only for the node's own counters.
+pub async fn identify_caller_locally(gateway: &Gateway, headers: &HeaderMap) -> Result<Caller> {
+    let token = find_token(headers)?;
+    match find_caller(gateway, token) {
+        Ok(caller) => Ok(caller),
+        Err(_) => identify_caller(gateway, token).await,
+    }
 }
 
 fn find_caller(gateway: &Gateway, token: &str) -> Result<Caller> {

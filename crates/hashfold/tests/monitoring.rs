@@ -5,6 +5,8 @@ mod common;
 use common::graph::GraphText;
 use common::{Cluster, get_count, get_text, send_request, wait_until};
 use serde_json::Value;
+use std::io::{Read, Write};
+use std::net::TcpStream;
 
 fn run_busy_job(cluster: &Cluster) -> String {
     let mut graph = GraphText::new();
@@ -55,6 +57,26 @@ fn metrics_count_work_and_outlast_the_majority() {
     cluster.kill_nodes(&[1, 2]);
     wait_until("the lease to expire", || read_metric(0, "hashfold_ready") == 0.0);
     assert_eq!(read_metric(0, "hashfold_cluster_nodes"), 3.0);
+}
+
+#[test]
+fn a_node_that_is_behind_does_not_refuse_a_new_token_for_metrics() {
+    let cluster = Cluster::start(3);
+    let endpoint = cluster.get_node(2).endpoint;
+    // The request races with the log entry, so one round may miss a refusal.
+    for _ in 0..5 {
+        cluster.pause_node(2);
+        let output = cluster.run_on_node(0, &["token", "create", "--role", "auditor"]);
+        let record = output.expect_status(0).get_last_record();
+        let token = get_text(&record, "token");
+        let mut stream = TcpStream::connect(endpoint.trim_start_matches("http://")).unwrap();
+        write!(stream, "GET /metrics HTTP/1.0\r\nAuthorization: Bearer {token}\r\n\r\n").unwrap();
+        cluster.resume_node(2);
+        let mut response = String::new();
+        stream.read_to_string(&mut response).unwrap();
+        // The pause may have outlasted the node's lease.
+        assert!(matches!(response.split(' ').nth(1), Some("200" | "503")), "{response}");
+    }
 }
 
 #[test]

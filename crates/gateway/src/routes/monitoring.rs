@@ -111,7 +111,7 @@ async fn list_node_health(
     responses((status = 200, body = String, content_type = "application/openmetrics-text"))
 )]
 async fn get_metrics(State(gateway): State<Gateway>, headers: HeaderMap) -> Result<Response> {
-    identify_caller_locally(&gateway, &headers)?.require_monitor()?;
+    identify_caller_locally(&gateway, &headers).await?.require_monitor()?;
     let media_type = "application/openmetrics-text; version=1.0.0; charset=utf-8";
     Ok(([(CONTENT_TYPE, media_type)], gateway.metrics.encode_text(&gateway.node)).into_response())
 }
