@@ -22,4 +22,5 @@ A token that the node does not know takes the path of every other route, which w
 
 ## Cost
 
-An unknown token costs a round trip to the leader. A node that is not ready answers it with 503 instead of 401.
+An unknown or revoked token costs a round trip to the leader, or 10 s just after the majority is lost.
+A node that is not ready answers it with 503 instead of 401.
