@@ -21,7 +21,7 @@ import pytest
 import test_output
 import xarray as xr
 import zarr
-from hashfold.arrays import staging, transactions, zarr_output, zarr_staging
+from hashfold.arrays.output import staged_object_store, staging, transactions, zarr_output
 from test_output import (
     CHUNK_ENCODING,
     SERIES,
@@ -513,7 +513,7 @@ def test_failed_write_keeps_the_chunks_of_a_concurrent_one(
 def test_termination_signal_waits_for_the_metadata_of_a_rewrite(
     lazy: xr.Dataset, store: str, monkeypatch: pytest.MonkeyPatch, is_failing: bool
 ) -> None:
-    states, publish_keys = [], zarr_staging.StagedObjectStore._publish_keys
+    states, publish_keys = [], staged_object_store.StagedObjectStore._publish_keys
 
     def signal_and_publish(staged_store: Any, keys: Any) -> None:
         if "zarr.json" in keys:
@@ -523,7 +523,7 @@ def test_termination_signal_waits_for_the_metadata_of_a_rewrite(
         publish_keys(staged_store, keys)
 
     lazy.to_zarr(store)
-    monkeypatch.setattr(zarr_staging.StagedObjectStore, "_publish_keys", signal_and_publish)
+    monkeypatch.setattr(staged_object_store.StagedObjectStore, "_publish_keys", signal_and_publish)
     handler = signal.signal(signal.SIGTERM, lambda *_: states.append(load_store(store)))
     try:
         with contextlib.suppress(hashfold.UnavailableError):
@@ -538,7 +538,7 @@ def test_termination_signal_waits_for_the_metadata_of_a_rewrite(
 def test_interrupted_rewrite_deletes_the_chunks_of_a_removed_variable(
     lazy: xr.Dataset, store: str, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    publish_keys = zarr_staging.StagedObjectStore._publish_keys
+    publish_keys = staged_object_store.StagedObjectStore._publish_keys
 
     def signal_and_publish(staged_store: Any, keys: Any) -> None:
         if "zarr.json" in keys:
@@ -546,7 +546,7 @@ def test_interrupted_rewrite_deletes_the_chunks_of_a_removed_variable(
         publish_keys(staged_store, keys)
 
     lazy.assign(removed=("cell", [1.0, 2.0])).to_zarr(store)
-    monkeypatch.setattr(zarr_staging.StagedObjectStore, "_publish_keys", signal_and_publish)
+    monkeypatch.setattr(staged_object_store.StagedObjectStore, "_publish_keys", signal_and_publish)
     handler = signal.signal(signal.SIGINT, signal.default_int_handler)
     try:
         with pytest.raises(KeyboardInterrupt):

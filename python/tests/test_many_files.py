@@ -9,7 +9,8 @@ import hashfold
 import numpy as np
 import pytest
 import xarray as xr
-from hashfold.arrays import dataset, listing, planner, recipes, series, versions, zarr_output
+from hashfold.arrays import dataset, listing, planner, recipes, series, versions
+from hashfold.arrays.output import zarr_output
 from support import create_dataset
 
 pytestmark = pytest.mark.usefixtures("cluster")

@@ -16,7 +16,8 @@ import pytest
 import s3fs
 import xarray as xr
 from hashfold import _native
-from hashfold.arrays import remote, zarr_output, zarr_staging
+from hashfold.arrays import remote
+from hashfold.arrays.output import staged_object_store, zarr_output
 from support import create_dataset
 
 pytestmark = [
@@ -252,7 +253,7 @@ def test_failed_write_by_the_nodes_is_safe_to_repeat(
     with monkeypatch.context() as patch:
         patch.setattr(zarr_output.ZarrWriter, "_connect_bucket", connect_failing_bucket)
         # As for a killed client.
-        patch.setattr(zarr_staging.StagedObjectStore, "_undo_changes", lambda _: None)
+        patch.setattr(staged_object_store.StagedObjectStore, "_undo_changes", lambda _: None)
         with pytest.raises(hashfold.UnavailableError):
             lazy.isel(time=slice(3, 6)).to_zarr(**common, **options)
     written = xr.load_dataset(bucket / "out", engine="zarr")
@@ -351,7 +352,7 @@ def test_client_changes_no_object_before_abandoned_leases_expire(
     lazy.to_zarr(**common)
     markers: list[Path] = []
     early_keys: list[str] = []
-    store_type = zarr_staging.StagedObjectStore
+    store_type = staged_object_store.StagedObjectStore
     copy_key, lock_target = store_type._copy_key, store_type.lock_target
     connect_bucket = zarr_output.ZarrWriter._connect_bucket
 

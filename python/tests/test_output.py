@@ -22,7 +22,8 @@ import netCDF4
 import numpy as np
 import pytest
 import xarray as xr
-from hashfold.arrays import planner, staging, transactions, zarr_output, zarr_staging
+from hashfold.arrays import planner
+from hashfold.arrays.output import staged_object_store, staging, transactions, zarr_output
 from xarray.backends.writers import save_mfdataset
 from zarr.storage import FsspecStore, ZipStore
 
@@ -362,7 +363,7 @@ def test_replaced_store_keeps_no_earlier_bytes(lazy: xr.Dataset, store: str) -> 
         files = read_files(store)
         chunk_names = {name for name in files if "/tas/c" in name or "/pr/" in name}
         placeholder_names = {
-            name for name in chunk_names if files[name] == zarr_staging.REWRITE_PLACEHOLDER
+            name for name in chunk_names if files[name] == staged_object_store.REWRITE_PLACEHOLDER
         }
         assert len(chunk_names - placeholder_names) == 1
         # Only the chunks of the array that this write replaced become placeholders.
@@ -761,7 +762,9 @@ def test_termination_before_the_commit_leaves_no_chunks(
 
     monkeypatch.setattr(signal, "raise_signal", simulate_signal)
     monkeypatch.setattr(
-        zarr_staging.StagedObjectStore, "commit_changes", lambda *_: simulate_signal(signal.SIGTERM)
+        staged_object_store.StagedObjectStore,
+        "commit_changes",
+        lambda *_: simulate_signal(signal.SIGTERM),
     )
     with pytest.raises(SystemExit):
         lazy.to_zarr(store, mode="w")

@@ -10,5 +10,5 @@
 - `lowering` writes a step's program for the kernels in `procedures/arrays`;
 - `labels` names the steps, and `results` describes the outputs;
 - `manager` lets xarray compute the arrays, and `xarray_hooks` keeps them from other libraries;
-- `output_hooks` makes xarray write results whole or not at all, by `staging` and `zarr_staging`.
+- `output` makes xarray write results whole or not at all.
 """

@@ -13,7 +13,6 @@ from hashfold import _native
 from hashfold.arrays import (  # noqa: F401 (they install their hooks)
     earlier_combining,
     kernels,
-    output_hooks,
     series,
     xarray_hooks,
     xclim_hooks,
@@ -22,11 +21,12 @@ from hashfold.arrays.cache import FileCache, describe_libraries, open_cache
 from hashfold.arrays.combining import Combiner, Part
 from hashfold.arrays.comparison import Comparer
 from hashfold.arrays.decoding import decode_dataset
-from hashfold.arrays.encodings import widen_encodings
 from hashfold.arrays.file_systems import NodeFileSystem
 from hashfold.arrays.indexing import MIN_PARALLEL_FILE_COUNT, index_files
 from hashfold.arrays.listing import Match, convert_read_errors, expand_paths
 from hashfold.arrays.netcdf import open_netcdf
+from hashfold.arrays.output import hooks  # noqa: F401 (it installs its hooks)
+from hashfold.arrays.output.encodings import widen_encodings
 from hashfold.arrays.storage import StoredFile
 from hashfold.arrays.versions import add_fingerprints, check_content_hash
 from hashfold.arrays.zarr_store import open_zarr

@@ -27,8 +27,8 @@ from hashfold.arrays.file_systems import (
     create_bucket_file_system,
 )
 from hashfold.arrays.kernels import has_fifth_revision_rules
+from hashfold.arrays.output.transactions import find_transaction
 from hashfold.arrays.storage import TIME_VERSION_MARK, StoredFile
-from hashfold.arrays.transactions import find_transaction
 from hashfold.client import has_default_client
 from hashfold.errors import (
     FilePermissionError,

@@ -10,9 +10,9 @@ from zarr.abc.store import OffsetByteRequest, RangeByteRequest, Store, SuffixByt
 from zarr.core.buffer import Buffer
 
 from hashfold.arrays.listing import find_entry, list_files, match_names
-from hashfold.arrays.staging import STAGING_PREFIX
+from hashfold.arrays.output.staging import STAGING_PREFIX
+from hashfold.arrays.output.transactions import TRANSACTION_PREFIX
 from hashfold.arrays.storage import StoredFile, plan_listings
-from hashfold.arrays.transactions import TRANSACTION_PREFIX
 from hashfold.arrays.versions import check_version, create_change_error, read_version
 from hashfold.errors import InvalidInputError
 

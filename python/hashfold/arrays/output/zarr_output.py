@@ -30,18 +30,18 @@ from hashfold.arrays import blocks, views
 from hashfold.arrays.array import LazyArray
 from hashfold.arrays.expressions import Constant, Expression, Reduction, Tiled
 from hashfold.arrays.file_systems import create_bucket_file_system, has_outdated_endpoint
-from hashfold.arrays.planner import Plan, Tile, get_tile_slices
-from hashfold.arrays.rechunking import set_boundaries
-from hashfold.arrays.results import COMPUTATION_ATTRIBUTE
-from hashfold.arrays.staging import defer_termination
-from hashfold.arrays.zarr_staging import (
-    StagedDirectory,
-    StagedObjectStore,
+from hashfold.arrays.output.staged_directory import StagedDirectory
+from hashfold.arrays.output.staged_object_store import StagedObjectStore
+from hashfold.arrays.output.staged_store import (
     StagedStore,
     is_manifest,
     read_bytes,
     read_value,
 )
+from hashfold.arrays.output.staging import defer_termination
+from hashfold.arrays.planner import Plan, Tile, get_tile_slices
+from hashfold.arrays.rechunking import set_boundaries
+from hashfold.arrays.results import COMPUTATION_ATTRIBUTE
 from hashfold.arrays.zarr_store import MANIFEST_NAME
 from hashfold.client import Client, get_default_client
 from hashfold.errors import ForbiddenError, InvalidInputError

@@ -5,9 +5,9 @@ from collections.abc import Callable, Hashable, Iterable, Mapping
 
 import xarray as xr
 
-from hashfold.arrays import appending
 from hashfold.arrays.combining import differs_by_rounding, normalize_attribute
-from hashfold.arrays.encodings import apply_encoding, create_time_coder
+from hashfold.arrays.output import appending
+from hashfold.arrays.output.encodings import apply_encoding, create_time_coder
 from hashfold.errors import InvalidInputError
 
 

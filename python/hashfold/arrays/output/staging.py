@@ -14,7 +14,11 @@ from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import BinaryIO
 
-from hashfold.arrays.transactions import finish_abandoned_transactions, link_file, replace_files
+from hashfold.arrays.output.transactions import (
+    finish_abandoned_transactions,
+    link_file,
+    replace_files,
+)
 from hashfold.errors import HashfoldError
 
 STAGING_PREFIX = ".hashfold-"

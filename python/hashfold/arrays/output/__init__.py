@@ -1,0 +1,8 @@
+"""Makes xarray write results whole or not at all.
+
+- `hooks` wraps `to_netcdf` and `to_zarr`, whose lazy variables `computing` computes;
+- `value_hooks` checks the values and labels, by `appending`, `encodings` and `relabeling`;
+- `zarr_hooks` and `zarr_output` write the arrays to a `staged_store`, which is a
+  `staged_directory` or a `staged_object_store`;
+- `staging` replaces local files.
+"""

@@ -1,0 +1,198 @@
+"""Makes each of xarray's writers leave either the earlier output or the whole new one.
+
+xarray creates an output first and fills it afterwards. Each hook here changes a call only if that
+call writes a lazy array or a computed one, or overwrites an array that names a computation.
+"""
+
+import contextlib
+import functools
+import inspect
+import os
+from collections.abc import Iterator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from types import SimpleNamespace
+from typing import Any
+
+import xarray as xr
+from xarray.backends import writers
+from xarray.backends.common import ArrayWriter, _normalize_path
+from xarray.core.utils import is_remote_uri
+
+from hashfold.arrays.output import zarr_output
+from hashfold.arrays.output.computing import (
+    compute_into_memory,
+    compute_object,
+    compute_on_cluster,
+    has_results,
+    list_all_variables,
+)
+from hashfold.arrays.output.staging import stage_files
+from hashfold.arrays.output.value_hooks import is_staged
+from hashfold.arrays.output.zarr_hooks import write_staged_store
+from hashfold.arrays.output.zarr_merging import ConcurrentWriteError
+from hashfold.arrays.storage import set_variable
+from hashfold.arrays.xarray_hooks import Original, install_hook, is_lazy
+
+WRITABLE_TYPES = (xr.Dataset, xr.DataArray, xr.DataTree)
+
+
+def has_dask_arrays(item: Any) -> bool:
+    return any(variable.chunks and not is_lazy(variable) for variable in list_all_variables(item))
+
+
+def is_deferred(item: Any, options: Mapping[str, Any]) -> bool:
+    """Whether Dask writes some variables of `item` after the call has returned."""
+    return has_dask_arrays(item) and not options.get("compute", True)
+
+
+def get_dask_scheduler(item: Any, store_options: Mapping[str, Any]) -> Any:
+    """The scheduler that the user has selected for the Dask variables of `item`, or `None`."""
+    if not has_dask_arrays(item):
+        return None
+    import dask
+
+    return store_options.get("scheduler") or dask.config.get("scheduler", None)
+
+
+def is_distributed(scheduler: Any) -> bool:
+    is_client = "Client" in type(getattr(scheduler, "__self__", scheduler)).__name__
+    return is_client or scheduler in ("dask.distributed", "distributed")
+
+
+def choose_local_scheduler(scheduler: Any) -> Any:
+    """Other processes cannot write to a staged Zarr store.
+
+    Tasks that are meant for a process pool may not be thread-safe, so they run one at a time.
+    """
+    if scheduler is None or is_distributed(scheduler):
+        return "threads"
+    from dask.base import get_scheduler, named_schedulers
+
+    is_threaded = get_scheduler(scheduler=scheduler) is named_schedulers["threads"]
+    return scheduler if is_threaded or isinstance(scheduler, ThreadPoolExecutor) else "synchronous"
+
+
+def bind_options(original: Original, *args: Any, **options: Any) -> dict[str, Any]:
+    """All arguments but the first, by name."""
+    signature = inspect.signature(original)
+    _, *pairs = signature.bind(*args, **options).arguments.items()
+    options = dict(pairs)
+    return {**options.pop("kwargs", {}), **options}
+
+
+def create_result(options: Mapping[str, Any], result: Any) -> Any:
+    """The values are written at once even with `compute=False`, as xarray does from memory."""
+    if options.get("compute", True):
+        return result
+    # Importing Dask takes half a second.
+    from dask.delayed import delayed
+
+    return delayed(lambda: None)()
+
+
+@contextlib.contextmanager
+def stage_netcdf_files(targets: Sequence[Any], mode: str) -> Iterator[list[Any]]:
+    """Replaces those of `targets` that name regular files by temporary paths."""
+    paths = {
+        index: Path(path)
+        for index, path in enumerate(map(_normalize_path, targets))
+        if isinstance(path, str) and not is_remote_uri(path) and "#mode=" not in path
+        if os.path.isfile(path) or not os.path.exists(path)
+    }
+    with stage_files(list(paths.values()), keeps_contents=mode != "w") as staged_paths:
+        replacements = dict(zip(paths, staged_paths, strict=True))
+        yield [replacements.get(index, target) for index, target in enumerate(targets)]
+
+
+@install_hook("to_netcdf", *WRITABLE_TYPES)
+def write_netcdf(original: Original, item: Any, /, *args: Any, **options: Any) -> Any:
+    if is_staged.get() or not has_results(item):
+        return original(item, *args, **options)
+    options = bind_options(original, item, *args, **options)
+    computed = compute_object(item, compute_into_memory)
+    key = "filepath" if isinstance(item, xr.DataTree) else "path"
+    if options.get(key) is None or is_deferred(computed, options):
+        with set_variable(is_staged, True):
+            return original(computed, **options)
+    with (
+        stage_netcdf_files([options[key]], options.get("mode", "w")) as [target],
+        set_variable(is_staged, True),
+    ):
+        original(computed, **options | {key: target, "compute": True})
+    return create_result(options, None)
+
+
+@install_hook("save_mfdataset", xr)
+def write_netcdf_files(original: Original, datasets: Any, *args: Any, **options: Any) -> Any:
+    if not any(isinstance(item, xr.Dataset) and has_results(item) for item in datasets):
+        return original(datasets, *args, **options)
+    options = bind_options(original, datasets, *args, **options)
+    computed = [
+        compute_into_memory(item) if isinstance(item, xr.Dataset) else item for item in datasets
+    ]
+    with (
+        stage_netcdf_files(options["paths"], options.get("mode", "w")) as targets,
+        set_variable(is_staged, True),
+    ):
+        original(computed, **options | {"paths": targets, "compute": True})
+    return create_result(options, None)
+
+
+@install_hook("to_netcdf", writers)
+def write_one_of_netcdf_files(original: Original, item: Any, /, *args: Any, **options: Any) -> Any:
+    """For a `save_mfdataset` that was imported by name before this package."""
+    if is_staged.get() or not (options.get("multifile") and has_results(item)):
+        return original(item, *args, **options)
+    options = bind_options(original, item, *args, **options) | {"compute": True}
+    del options["multifile"]
+    item.to_netcdf(options.pop("path_or_file"), **options)
+    return ArrayWriter(), SimpleNamespace(close=lambda: None, sync=lambda: None)
+
+
+def may_omit_chunks(item: Any, options: Mapping[str, Any]) -> bool:
+    encodings = list((options.get("encoding") or {}).values())
+    if isinstance(item, xr.DataTree):
+        encodings = [encoding for group in encodings for encoding in group.values()]
+    encodings += [options, *(variable.encoding for variable in list_all_variables(item))]
+    return any(encoding.get("write_empty_chunks") is False for encoding in encodings)
+
+
+@install_hook("to_zarr", *WRITABLE_TYPES)
+def write_zarr(original: Original, item: Any, /, *args: Any, **options: Any) -> Any:
+    """A large result, or one for a bucket, stays out of memory."""
+    if zarr_output.current_writer.get() is not None or not has_results(item):
+        return original(item, *args, **options)
+    options = bind_options(original, item, *args, **options)
+    target, storage_options = options.get("store"), options.get("storage_options")
+    url = target if isinstance(target, str) and target.startswith("s3://") else None
+    lazy_bytes = sum(variable.nbytes for variable in list_all_variables(item) if is_lazy(variable))
+    is_streamed = lazy_bytes > (0 if url else zarr_output.MIN_STREAMED_BYTES)
+    computed = compute_object(item, compute_on_cluster if is_streamed else compute_into_memory)
+    store_options = options.get("chunkmanager_store_kwargs") or {}
+    scheduler = get_dask_scheduler(computed, store_options)
+    if not is_streamed and (is_deferred(computed, options) or is_distributed(scheduler)):
+        with set_variable(is_staged, True):
+            return original(computed, **options)
+
+    store_options = {**store_options, "scheduler": choose_local_scheduler(scheduler)}
+    overrides = {"compute": True, "chunkmanager_store_kwargs": store_options}
+    # Other programs fill a template, and may omit chunks.
+    writes_all_chunks = options.get("compute", True) and not may_omit_chunks(computed, options)
+    if writes_all_chunks:
+        overrides["write_empty_chunks"] = True
+    write_store = functools.partial(original, computed, **options | overrides)
+    write_once = functools.partial(
+        write_staged_store,
+        write_store,
+        target,
+        storage_options,
+        url if is_streamed else None,
+        writes_all_chunks,
+        options.get("mode") in ("w", "w-", None) and options.get("region") is None,
+    )
+    # An append's chunks depend on the store's length.
+    if options.get("append_dim") is None:
+        with contextlib.suppress(ConcurrentWriteError):
+            return create_result(options, write_once(holds_lock=False))
+    return create_result(options, write_once(holds_lock=True))

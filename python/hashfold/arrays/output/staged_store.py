@@ -1,0 +1,346 @@
+"""Zarr stores that hold back a write's changes to another store until the whole write is ready.
+
+xarray empties a store, or resizes its arrays, before it has written a single chunk. Here it does so
+to a `StagedStore`, whose `commit_changes` publishes the chunks first and the metadata last.
+"""
+
+import contextlib
+import hashlib
+import itertools
+import shutil
+import warnings
+from collections.abc import AsyncIterator, Callable, Collection, Iterable, Iterator, Set
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+import zarr
+from zarr.abc.store import Store
+from zarr.core.buffer import Buffer, default_buffer_prototype
+from zarr.core.sync import sync
+from zarr.storage import LocalStore
+
+from hashfold.arrays.output.transactions import (
+    TRANSACTION_PREFIX,
+)
+from hashfold.arrays.output.zarr_merging import (
+    ConcurrentWriteError,
+    has_consolidated_metadata,
+    merge_documents,
+)
+from hashfold.arrays.zarr_store import MANIFEST_PATTERN
+from hashfold.errors import HashfoldError
+
+# In the order of publication. A reader finds a node by the later ones.
+METADATA_NAMES = (".zattrs", ".zarray", ".zgroup", "zarr.json", ".zmetadata")
+REQUEST_THREAD_COUNT = 16
+# A *placeholder* starts and ends with this, so that no codec decodes it, and no shard index either.
+PLACEHOLDER_MARK = b"<hashfold: the write of this chunk was interrupted; repeat it>"
+
+# Writes objects to the target store without this process, given their keys.
+KeyWriter = Callable[[Collection[str]], None]
+
+
+def list_prefixes(key: str) -> Iterator[str]:
+    parts = key.split("/")
+    return ("/".join(parts[:length]) for length in range(len(parts) + 1))
+
+
+def is_under(key: str, prefixes: Collection[str]) -> bool:
+    return any(prefix in prefixes for prefix in list_prefixes(key))
+
+
+def is_manifest(key: str) -> bool:
+    return bool(MANIFEST_PATTERN.fullmatch(key.rpartition("/")[2]))
+
+
+def is_metadata(key: str) -> bool:
+    return key.rpartition("/")[2] in METADATA_NAMES or is_manifest(key)
+
+
+def rank_key(key: str) -> tuple[int, int, int]:
+    """Chunks come first, then manifests, and then the metadata, from the arrays up to the root."""
+    name = key.rpartition("/")[2]
+    if name in METADATA_NAMES:
+        return 2, -key.count("/"), METADATA_NAMES.index(name)
+    return int(is_manifest(key)), 0, 0
+
+
+def read_value(store: Store, key: str) -> Buffer | None:
+    return sync(store.get(key, default_buffer_prototype()))
+
+
+def read_bytes(store: Store, key: str) -> bytes | None:
+    return None if (value := read_value(store, key)) is None else value.to_bytes()
+
+
+def create_buffer(contents: bytes) -> Buffer:
+    return default_buffer_prototype().buffer.from_bytes(contents)
+
+
+def hash_buffer(value: Buffer | None) -> bytes | None:
+    return None if value is None else hashlib.sha256(value.to_bytes()).digest()
+
+
+def is_placeholder(value: Buffer) -> bool:
+    return value[: len(PLACEHOLDER_MARK)].to_bytes() == PLACEHOLDER_MARK
+
+
+def unwrap_placeholder(key: str, value: Buffer | None) -> Buffer | None:
+    """The earlier chunk that a placeholder holds, or else `value`."""
+    if value is None or not is_placeholder(value):
+        return value
+    kind, _, contents = value.to_bytes()[len(PLACEHOLDER_MARK) :].partition(b":")
+    if kind == b"replaced":
+        raise HashfoldError(f"a write of all of chunk {key} was interrupted; repeat that first")
+    return None if kind == b"absent" else create_buffer(contents[: -len(PLACEHOLDER_MARK)])
+
+
+def apply_to_keys(function: Callable[[str], Any], keys: Iterable[str]) -> None:
+    """Keys of equal rank run in parallel. No call is still running when this raises."""
+    with ThreadPoolExecutor(REQUEST_THREAD_COUNT) as pool:
+        for _, group in itertools.groupby(keys, rank_key):
+            list(pool.map(function, group))
+
+
+class StagedStore(Store):
+    """Reads as `target` would after the changes. `directory` holds them, and the backups."""
+
+    supports_writes = supports_deletes = supports_listing = True
+    # Whether new chunks reach a target that other processes share before the commit.
+    writes_chunks_early = False
+
+    def __init__(self, target: Store, directory: Path) -> None:
+        super().__init__()
+        self.target = target
+        self._directory = directory
+        self._staged = sync(LocalStore.open(directory / "new"))
+        self._staged_keys: set[str] = set()
+        self._deleted_keys: set[str] = set()
+        self._cleared_prefixes: set[str] = set()
+        # The target's metadata, as this write first saw it.
+        self._base_documents: dict[str, bytes | None] = {}
+        # Of the chunks that were read from the target, and so may be replaced only in part.
+        self._read_hashes: dict[str, bytes | None] = {}
+        self._target_lock: contextlib.ExitStack | None = None
+        # The existing arrays whose values this write replaces, not those that it appends to.
+        self.overwritten_paths: set[str] = set()
+        # The *static* arrays, which an append rewrites because they lack its dimension.
+        self.static_paths: set[str] = set()
+        # Those whose values differ from the target's, and those not written by a region.
+        self.changed_static_paths: set[str] = set()
+        self.whole_static_paths: set[str] = set()
+        # The existing arrays, as this write read them, that must not grow before its commit.
+        self.fixed_arrays: dict[str, Any] = {}
+
+    def __eq__(self, other: object) -> bool:
+        return self is other
+
+    def __str__(self) -> str:
+        return str(self.target)
+
+    @property
+    def supports_consolidated_metadata(self) -> bool:
+        return self.target.supports_consolidated_metadata
+
+    def _is_hidden(self, key: str) -> bool:
+        return key in self._deleted_keys or is_under(key, self._cleared_prefixes)
+
+    def _select_store(self, key: str) -> Store | None:
+        if key in self._staged_keys:
+            return self._staged
+        return None if self._is_hidden(key) else self.target
+
+    async def get(self, key: str, prototype: Any, byte_range: Any = None) -> Buffer | None:
+        store = self._select_store(key)
+        if store is self.target and is_under(key, self.whole_static_paths) and not is_metadata(key):
+            # xarray reads some dates and objects of an array that a repeated append replaces.
+            chunk = await store.get(key, prototype)
+            if chunk is not None and is_placeholder(chunk):
+                return None
+        value = None if store is None else await store.get(key, prototype, byte_range)
+        if store is not self.target or byte_range is not None:
+            return value
+        if is_metadata(key):
+            self._base_documents.setdefault(key, None if value is None else value.to_bytes())
+            return value
+        self._read_hashes.setdefault(key, hash_buffer(value))
+        return unwrap_placeholder(key, value)
+
+    async def get_partial_values(self, prototype: Any, key_ranges: Any) -> list[Buffer | None]:
+        return [await self.get(key, prototype, byte_range) for key, byte_range in key_ranges]
+
+    async def exists(self, key: str) -> bool:
+        store = self._select_store(key)
+        return store is not None and await store.exists(key)
+
+    async def set(self, key: str, value: Buffer) -> None:
+        self._check_writable()
+        if is_metadata(key) and key not in self._base_documents:
+            await self.get(key, default_buffer_prototype())
+        await self._staged.set(key, value)
+        self._staged_keys.add(key)
+        self._deleted_keys.discard(key)
+
+    async def delete(self, key: str) -> None:
+        self._check_writable()
+        await self._staged.delete(key)
+        self._staged_keys.discard(key)
+        self._deleted_keys.add(key)
+
+    async def delete_dir(self, prefix: str) -> None:
+        prefix = prefix.strip("/")
+        for key in [key for key in self._staged_keys if is_under(key, [prefix])]:
+            await self.delete(key)
+        if not is_under(prefix, self._cleared_prefixes):
+            self._cleared_prefixes.add(prefix)
+
+    async def list_prefix(self, prefix: str) -> AsyncIterator[str]:
+        for key in [key for key in self._staged_keys if key.startswith(prefix)]:
+            yield key
+        async for key in self.target.list_prefix(prefix):
+            if self._select_store(key) is self.target:
+                yield key
+
+    async def list_dir(self, prefix: str) -> AsyncIterator[str]:
+        start = f"{prefix.strip('/')}/".lstrip("/")
+        keys = (key for key in self._staged_keys if key.startswith(start))
+        names = {key.removeprefix(start).partition("/")[0] for key in keys}
+        if not self._is_hidden(prefix.strip("/")):
+            listed = [name async for name in self.target.list_dir(prefix)]
+            names.update(name for name in listed if not self._is_hidden(start + name))
+        for name in sorted(names):
+            if not name.startswith(TRANSACTION_PREFIX):
+                yield name
+
+    def choose_key_encoding(
+        self, path: str, zarr_format: Any, consolidates: bool, ndim: int
+    ) -> dict[str, Any]:
+        """The encoding options of the new array `path` that keep it from the earlier one's keys."""
+        return {}
+
+    def get_described_array(self, path: str) -> Any:
+        """The replaced array `path` if an ancestor's metadata still describes it, or `None`."""
+        return None
+
+    def prepare_array(self, path: str) -> None:
+        """Called before any chunk of the array `path` is written."""
+
+    def _acquire_lock(self) -> contextlib.AbstractContextManager[None]:
+        raise NotImplementedError
+
+    def lock_target(self) -> None:
+        """Excludes this package's other writers, as far as the store allows."""
+        if self._target_lock is None:
+            self._target_lock = contextlib.ExitStack()
+            self._target_lock.enter_context(self._acquire_lock())
+
+    def unlock_target(self) -> None:
+        if self._target_lock is not None:
+            self._target_lock.close()
+
+    def _list_updated_chunks(self) -> Set[str]:
+        return self._read_hashes.keys() & (self._staged_keys | self._deleted_keys)
+
+    def has_shared_changes(self) -> bool:
+        """Whether another writer, even of another region or group, may change the same keys."""
+        names = (key.rpartition("/")[2] for key in self._staged_keys)
+        return bool(self._list_updated_chunks() or self.fixed_arrays) or any(
+            name in METADATA_NAMES for name in names
+        )
+
+    def check_fixed_arrays(self) -> None:
+        for path, array in self.fixed_arrays.items():
+            current = zarr.open_array(
+                self.target, path=path, mode="r", zarr_format=array.metadata.zarr_format
+            )
+            if current.shape != array.shape:
+                raise ConcurrentWriteError(
+                    f"another writer changed the shape of {self}/{path} from {array.shape} to "
+                    f"{current.shape} during this write; repeat the write"
+                )
+
+    def check_updated_chunks(self) -> None:
+        """Another region may share a chunk with this one."""
+
+        def check_chunk(key: str) -> None:
+            if hash_buffer(read_value(self.target, key)) != self._read_hashes[key]:
+                raise ConcurrentWriteError(
+                    f"another writer changed {self}/{key} during this write; repeat the write"
+                )
+
+        apply_to_keys(check_chunk, self._list_updated_chunks())
+
+    def merge_metadata(self) -> None:
+        """Adds the changes that other writers have made since this write read the metadata."""
+        documents = {
+            key: read_bytes(self._staged, key) or b"{}"
+            for key in self._staged_keys
+            if is_metadata(key) and not self._is_hidden(key)
+        }
+        changed_keys: set[str] = set()
+
+        def merge_key(key: str) -> None:
+            base, other = self._base_documents.get(key), read_bytes(self.target, key)
+            if other is not None and other != base:
+                changed_keys.add(key)
+                if base is not None:
+                    merged = merge_documents(f"{self}/{key}", base, documents[key], other)
+                    sync(self._staged.set(key, create_buffer(merged)))
+
+        apply_to_keys(merge_key, sorted(documents, key=rank_key))
+        for key in documents if changed_keys else ():
+            if has_consolidated_metadata(key, documents[key]):
+                path, _, name = key.rpartition("/")
+                # Zarr has already warned once that version 3 does not specify this metadata.
+                with warnings.catch_warnings(action="ignore"):
+                    zarr.consolidate_metadata(self, path, 3 if name == "zarr.json" else 2)
+
+    def _select_overwritten_keys(self, keys: Iterable[str], paths: Set[str]) -> Set[str]:
+        """The chunks under `paths` that need placeholders, which a single one does not.
+
+        Without an atomic commit, all of them become placeholders before the first gets its new
+        value. So an interrupted write never leaves earlier and new values beside each other.
+        """
+        chunk_keys = {key for key in keys if not is_metadata(key) and is_under(key, paths)}
+        return chunk_keys if len(chunk_keys) > 1 else set()
+
+    def _create_placeholder(self, key: str, earlier: Buffer | None) -> Buffer:
+        """It holds the `earlier` chunk, which may be the only copy of the write's own input."""
+        if key in self._read_hashes:
+            earlier = unwrap_placeholder(key, earlier)
+            contents = b"absent:" if earlier is None else b"earlier:" + earlier.to_bytes()
+        elif earlier is not None and is_placeholder(earlier):
+            return earlier
+        else:
+            contents = b"replaced:" + (b"" if earlier is None else earlier.to_bytes())
+        return create_buffer(PLACEHOLDER_MARK + contents + PLACEHOLDER_MARK)
+
+    def publish_manifests(self) -> None:
+        """Called before the streamed chunks are written."""
+
+    def commit_changes(self, direct_keys: Collection[str], write_keys: KeyWriter) -> None:
+        """Publishes the changes, and the objects `direct_keys`, which `write_keys` writes."""
+        raise NotImplementedError
+
+    def _undo_changes(self) -> None:
+        raise NotImplementedError
+
+    def abort_changes(self) -> None:
+        """Returns the target to its earlier state, unless the changes were committed."""
+        # Zarr's concurrent chunk writes continue after one has failed.
+        self._read_only = True
+        try:
+            self._undo_changes()
+        except Exception as error:
+            raise HashfoldError(
+                f"the write to {self} failed, and so did restoring its earlier contents: {error}; "
+                f"the replaced objects are in {self._directory}"
+            ) from error
+        self.remove_directory()
+
+    def remove_directory(self) -> None:
+        shutil.rmtree(self._directory, ignore_errors=True)
+
+    def list(self) -> AsyncIterator[str]:
+        return self.list_prefix("")

@@ -1,0 +1,174 @@
+"""Passes the arrays of xarray's Zarr writer to a `ZarrWriter`."""
+
+import contextlib
+from collections.abc import Callable, Collection, Mapping
+from typing import Any
+
+import xarray as xr
+import zarr
+from xarray.backends.common import ArrayWriter
+from zarr.storage import StorePath
+
+from hashfold.arrays.output import appending, zarr_output
+from hashfold.arrays.output.staging import unwind_before_termination
+from hashfold.arrays.output.value_hooks import update_stored_units
+from hashfold.arrays.results import (
+    COMPUTATION_ATTRIBUTE,
+)
+from hashfold.arrays.storage import set_variable
+from hashfold.arrays.xarray_hooks import Original, install_hook, is_lazy
+
+
+def choose_encodings(
+    writer: zarr_output.ZarrWriter, store: Any, variables: Any, explicit_names: Collection[Any]
+) -> None:
+    """The call's `encoding` has the variables `explicit_names`."""
+    zarr_format = store.zarr_group.metadata.zarr_format
+    existing_names = () if store._mode == "w" else store.array_keys()
+    for name, variable in variables.items():
+        if name in existing_names:
+            continue
+        path = (store.zarr_group.store_path / str(name)).path
+        defaults = writer.store.choose_key_encoding(
+            path, zarr_format, store._consolidate_on_close, variable.ndim
+        )
+        # An ancestor's readers decode the new chunks by the metadata of this array.
+        earlier = writer.store.get_described_array(path)
+        if not variable.encoding.keys() & {"compressor", "compressors"}:
+            if earlier is not None:
+                defaults["compressors"] = earlier.compressors
+            elif is_lazy(variable):
+                defaults |= writer.choose_encoding(zarr_format)
+        variable.encoding = defaults | variable.encoding
+        has_layout = (variable.chunks and not is_lazy(variable)) or (
+            name in explicit_names and variable.encoding.keys() & {"chunks", "shards"}
+        )
+        if earlier is not None and earlier.shape == variable.shape and not has_layout:
+            variable.encoding |= {"chunks": earlier.chunks, "shards": earlier.shards}
+
+
+def keep_manifests_valid(store: Any, variables: Any, existing: Mapping[str, Any]) -> None:
+    """For xarray's own write. A chunk that a manifest lists counts as lost if Zarr omits it."""
+    listed_arrays = {
+        name: existing[name]
+        for name, variable in variables.items()
+        if name in existing and store._append_dim not in variable.dims
+        if COMPUTATION_ATTRIBUTE in existing[name].attrs or zarr_output.has_manifest(existing[name])
+    }
+    if listed_arrays and store._write_empty is None:
+        store._write_empty = True
+    for name, array in listed_arrays.items():
+        if not store._write_empty and array.shape == variables[name].shape:
+            zarr_output.remove_manifests(array)
+
+
+@install_hook("set_variables", xr.backends.ZarrStore)
+def write_zarr_variables(
+    original: Original,
+    store: Any,
+    variables: Any,
+    check_encoding_set: Collection[Any],
+    *args: Any,
+    **options: Any,
+) -> None:
+    """xarray keeps the attributes of an existing array, whose computation this write outdates."""
+    group, writer = store.zarr_group, zarr_output.current_writer.get()
+    existing = dict(store.arrays()) if store._mode not in ("w", "w-") else {}
+    labeled_names = [
+        name
+        for name, variable in variables.items()
+        if name in existing and COMPUTATION_ATTRIBUTE in {*existing[name].attrs, *variable.attrs}
+    ]
+    if writer is not None:
+        writer.writes_region = store._write_region is not None
+        if store._append_dim is None:
+            writer.store.overwritten_paths.update(
+                existing[name].path for name in variables if name in existing
+            )
+            # A new variable must have the lengths of the others.
+            if not variables.keys() <= existing.keys():
+                writer.store.fixed_arrays.update({item.path: item for item in existing.values()})
+        if existing:
+            appending.check_time_units(store, variables)
+        choose_encodings(writer, store, variables, check_encoding_set)
+    else:
+        keep_manifests_valid(store, variables, existing)
+    lazy_variables = {name: item for name, item in variables.items() if is_lazy(item)}
+    original(
+        store,
+        {name: item for name, item in variables.items() if not is_lazy(item)},
+        check_encoding_set,
+        *args,
+        **options,
+    )
+    if lazy_variables:
+        # No two writers share a chunk of these, whatever their blocks.
+        checks = store._safe_chunks, store._align_chunks
+        store._safe_chunks = store._align_chunks = False
+        original(store, lazy_variables, check_encoding_set, *args, **options)
+        store._safe_chunks, store._align_chunks = checks
+    for name in labeled_names:
+        variable = variables[name]
+        is_whole = existing[name].shape == variable.shape and store._append_dim not in variable.dims
+        hash = variable.attrs.get(COMPUTATION_ATTRIBUTE, "") if is_whole else ""
+        change = (existing[name].path, group.metadata.zarr_format, hash)
+        if writer is not None and writer.writes_region:
+            # An append may change the metadata while the chunks are written.
+            writer.attribute_changes.append(change)
+        else:
+            zarr_output.set_computation(group.store, *change)
+    update_stored_units(store, variables, existing)
+
+
+@install_hook("add", ArrayWriter)
+def add_array_write(
+    original: Original, writer: Any, source: Any, target: Any, region: Any = None
+) -> None:
+    zarr_writer = zarr_output.current_writer.get()
+    if zarr_writer is None or not zarr_writer.add_write(source, target, region):
+        original(writer, source, target, region)
+
+
+def write_staged_store(
+    write_store: Callable[..., Any],
+    target: Any,
+    storage_options: Any,
+    direct_url: str | None,
+    writes_all_chunks: bool,
+    creates_group: bool,
+    holds_lock: bool,
+) -> Any:
+    """Without `holds_lock`, other writers may be excluded only from the commit."""
+    store, path = zarr_output.stage_store(target, storage_options)
+    writer, signal_handlers = None, contextlib.ExitStack()
+    try:
+        if store.writes_chunks_early:
+            # A later array of the same name would adopt the chunks that a signal left.
+            signal_handlers.enter_context(unwind_before_termination())
+        # Two writers that create one group in a bucket would write and delete the same keys.
+        if holds_lock or (creates_group and store.writes_chunks_early):
+            store.lock_target()
+        writer = zarr_output.ZarrWriter(store, direct_url, storage_options or {}, writes_all_chunks)
+        with set_variable(zarr_output.current_writer, writer):
+            result = write_store(
+                store=StorePath(store, path) if path else store, storage_options=None
+            )
+        writer.finish_writes()
+    except BaseException as error:
+        store.abort_changes()
+        # A deferred signal is raised after the commit, when the earlier attributes are outdated.
+        if writer is not None and isinstance(error, Exception):
+            # An empty attribute claims nothing, so the write's own error is the one to report.
+            with contextlib.suppress(Exception):
+                writer.restore_attributes()
+        raise
+    finally:
+        with signal_handlers:
+            store.unlock_target()
+    store.remove_directory()
+    group = result.zarr_group
+    result.zarr_group = zarr.Group(
+        zarr.AsyncGroup(group.metadata, StorePath(store.target, group.path))
+    )
+    result._cache_members = False
+    return result
