@@ -1,6 +1,6 @@
 //! The handle that every part of a node shares its state through.
 
-use crate::Services;
+use crate::services::Services;
 use hashfold_model::NodeIndex;
 use hashfold_transport::Rpc;
 use std::{ops::Deref, sync::Arc};
@@ -45,9 +45,9 @@ impl<P: Deref<Target = Services> + Send + Sync + 'static> Component<P> {
 macro_rules! deref_to_services {
     ($parts:ty) => {
         impl std::ops::Deref for $parts {
-            type Target = $crate::Services;
+            type Target = $crate::services::Services;
 
-            fn deref(&self) -> &$crate::Services {
+            fn deref(&self) -> &$crate::services::Services {
                 &self.services
             }
         }

@@ -11,48 +11,46 @@
 mod billing;
 mod component;
 mod coordinator;
+mod facade;
 mod faults;
 mod jobs;
 mod logging;
 mod maintenance;
 mod options;
+mod retention;
+mod reviewer;
 mod rpc;
 mod services;
+mod storage;
+mod types;
 mod worker;
 
 pub use billing::Billing;
 pub use component::Component;
 pub use hashfold_scheduler::PlacementPolicy;
-pub use jobs::{
-    Answer, AnswerStatus, BUDGET_STOP_PREFIX, DeletionStatus, Estimate, GraphChanges, JobError,
-    JobOptions, JobReport, JobState, JobStatus, Jobs, NodeTotals, ProcedureUsage, Retention,
-    Storage, Timeline, TimelineSample, Uploader, extract_ancestry,
-};
+pub use jobs::{Jobs, extract_ancestry};
 pub use maintenance::{HealthReport, HealthSurvey, Maintenance};
 pub use options::NodeOptions;
-pub use services::Services;
+pub use retention::{DeletionStatus, Retention, Uploader};
+pub use services::{Services, StartError};
+pub use storage::Storage;
+pub use types::{
+    Answer, AnswerStatus, BUDGET_STOP_PREFIX, Estimate, GraphChanges, JobError, JobOptions,
+    JobReport, JobState, JobStatus, NodeTotals, ProcedureUsage, Timeline, TimelineSample,
+};
 pub use worker::{Worker, WorkerLoad};
 
 use component::deref_to_services;
 use coordinator::Coordinator;
-use faults::{FaultLog, Reviewer};
-use hashfold_control::{Command, ControlError};
+use faults::FaultLog;
+use hashfold_control::Command;
 use hashfold_model::Engine;
 use hashfold_store::Disk;
 use hashfold_transport::{Tasks, Transport};
+use reviewer::Reviewer;
 use std::{sync::Arc, time::Duration};
 
 const DISK_PROBE_INTERVAL: Duration = Duration::from_secs(20);
-
-#[derive(Debug, thiserror::Error)]
-pub enum StartError {
-    #[error(transparent)]
-    Store(#[from] hashfold_store::Error),
-    #[error(transparent)]
-    Control(#[from] ControlError),
-    #[error("cannot start an execution thread: {0}")]
-    Thread(#[from] std::io::Error),
-}
 
 /// A handle to a running node. It stops when its `Tasks` shut down.
 pub type Node = Component<NodeParts>;
@@ -79,7 +77,7 @@ impl Node {
         engine: Arc<dyn Engine>,
     ) -> Result<Self, StartError> {
         let (reporter, conflicts) = faults::create_reporter();
-        let (loans, releases) = worker::Loans::new(options.seed);
+        let (loans, releases) = services::Loans::new(options.seed);
         let services =
             Services::start(options, disk, transport, tasks, engine, reporter, loans).await?;
         let fault_log = FaultLog::start(&services, conflicts);

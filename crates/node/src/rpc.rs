@@ -1,6 +1,6 @@
 //! The calls between coordinators and workers.
 
-use crate::jobs::{GraphChanges, JobError, JobOptions, LiveStatus, Timeline};
+use crate::types::{GraphChanges, JobError, JobOptions, LiveStatus, Timeline};
 use bytes::Bytes;
 use hashfold_control::Doubts;
 use hashfold_model::{

@@ -3,7 +3,7 @@
 use super::Coordinator;
 use super::driver::{Event, RunDriver};
 use crate::rpc::{BorrowValues, CALL_TIMEOUT, LentValue, LentValues};
-use crate::worker::{Hold, Release};
+use crate::services::{Hold, Release};
 use futures::future::join_all;
 use hashfold_model::{Handle, NodeIndex, StepIndex};
 use hashfold_scheduler::{Lender, RunId};

@@ -5,7 +5,7 @@ use super::borrowing::BorrowedValues;
 use super::persistence::PersistenceQueue;
 use super::records::RecordQueue;
 use crate::rpc::{Assign, CALL_TIMEOUT, EndRun, Persistence};
-use crate::worker::{Hold, Release};
+use crate::services::{Hold, Release};
 use hashfold_model::{Hash, Location, Map, Member, MemberRole, NodeIndex, NodeList, StepIndex};
 use hashfold_scheduler::{
     Progress, RecordedCost, Refusal, Report, RunId, Spending, Standing, WorkerStatus,

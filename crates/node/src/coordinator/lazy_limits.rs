@@ -3,8 +3,8 @@
 //! A thunk's encoding has no limits, since they enter no hash. The coordinator therefore caches a
 //! table beside those thunks, and each node that evaluates them loads it once.
 
-use super::{Coordinator, NestedRequest};
-use crate::worker::{Stop, WorkerJob};
+use super::{Coordinator, NestedRequest, ThunkCache};
+use crate::types::Stop;
 use bytes::Bytes;
 use hashfold_model::{Hash, Limits, Location, Map, Object, Set, Thunk};
 use hashfold_replication::TransferMeter;
@@ -62,7 +62,7 @@ impl Coordinator {
         else {
             return Ok(described_limits);
         };
-        let table = self.load_limits_table(lazy_limits, &request.job, &request.meter).await?;
+        let table = self.load_limits_table(lazy_limits, &request.cache, &request.meter).await?;
         let mut stack: Vec<Hash> =
             thunks.keys().copied().filter(|h| received.contains(h)).collect();
         let mut visited: Set<Hash> = stack.iter().copied().collect();
@@ -100,10 +100,10 @@ impl Coordinator {
     pub(crate) async fn load_limits_table(
         &self,
         LazyLimits { table: handle, holder, .. }: LazyLimits,
-        job: &WorkerJob,
+        cache: &ThunkCache,
         meter: &TransferMeter,
     ) -> Result<LimitsTable, Stop> {
-        let mut tables = job.limits_tables.lock().await;
+        let mut tables = cache.limits_tables.lock().await;
         if let Some(table) = tables.get(&handle.hash) {
             return Ok(table.clone());
         }

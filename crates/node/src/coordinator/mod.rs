@@ -1,5 +1,6 @@
 //! Drives a run's [`Progress`]: ships assignments, takes reports, and writes what has settled.
 
+mod arbitration;
 mod borrowing;
 mod driver;
 mod inputs;
@@ -7,23 +8,27 @@ mod lazy_limits;
 mod nested;
 mod persistence;
 mod records;
+mod sampling;
 mod selections;
 mod settlement;
 
 pub(crate) use driver::{RunDriver, RunGoal};
-pub(crate) use lazy_limits::{LimitsTable, ThunkLimits};
-pub(crate) use nested::{Evaluated, NestedRequest};
+pub(crate) use lazy_limits::ThunkLimits;
+pub(crate) use nested::{Evaluated, NestedRequest, ThunkCache};
+pub(crate) use sampling::ABANDONMENT_CHECK_INTERVAL;
 
-use crate::Services;
 use crate::billing::Billing;
 use crate::component::{Component, deref_to_services};
-use crate::faults::{FaultLog, RunningSamples};
-use crate::jobs::{JobOptions, Storage};
+use crate::faults::FaultLog;
 use crate::rpc::{DelegateRecords, FindEndedRuns, Persist, ReportSpending, ReportSteps};
+use crate::services::Services;
+use crate::storage::Storage;
+use crate::types::JobOptions;
 use driver::Event;
 use hashfold_model::{ClusterView, JobId, Map, TenantId};
 use hashfold_scheduler::{RunContext, RunId, WorkerCapacity};
 use parking_lot::Mutex;
+use sampling::RunningSamples;
 use std::sync::{Arc, atomic::AtomicU64};
 use tokio::{sync::mpsc, time::Instant};
 

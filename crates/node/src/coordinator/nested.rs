@@ -1,11 +1,10 @@
 //! Evaluates the thunks that a procedure awaits or demands, as a run of their own.
 
-use super::Coordinator;
-use super::{RunDriver, RunGoal, ThunkLimits};
-use crate::jobs::describe_step_error;
+use super::lazy_limits::LimitsTable;
+use super::{Coordinator, RunDriver, RunGoal, ThunkLimits};
 use crate::rpc::{CALL_TIMEOUT, ReportSpending, StopSteps};
-use crate::services::{GraphReservation, QUEUED_APPLICATION_BYTES, STEP_STATE_BYTES};
-use crate::worker::{Hold, Stop, WorkerJob};
+use crate::services::{GraphReservation, Hold, QUEUED_APPLICATION_BYTES, STEP_STATE_BYTES};
+use crate::types::{Stop, describe_step_error};
 use futures::future::join_all;
 use hashfold_model::{
     Edge, Graph, GraphBuilder, Hash, Limits, Location, Map, NodeIndex, NodeList, Outcome,
@@ -13,6 +12,7 @@ use hashfold_model::{
 };
 use hashfold_replication::TransferMeter;
 use hashfold_scheduler::{Charge, Progress, RunContext, Spending, StepError, StepResolution};
+use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
@@ -31,9 +31,19 @@ const REMOTE_RUN_BYTES: u64 = 10 << 10;
 /// What remains while a finished run keeps its values live.
 const HELD_RUN_BYTES: u64 = 8 << 10;
 
+/// What the nested runs of one job share on this node.
+#[derive(Default)]
+pub(crate) struct ThunkCache {
+    /// The awaited thunks that a second execution has confirmed. Checking one again for each path of
+    /// awaits that leads to it would take exponential time.
+    pub(super) checked_outcomes: Mutex<Map<Hash, Outcome>>,
+    /// The tables of [`RunContext::lazy_limits`] that this node has loaded, by hash.
+    pub(super) limits_tables: tokio::sync::Mutex<Map<Hash, LimitsTable>>,
+}
+
 pub(crate) struct NestedRequest {
     pub context: RunContext,
-    pub job: Arc<WorkerJob>,
+    pub cache: Arc<ThunkCache>,
     pub thunks: Vec<Hash>,
     /// The resolved key of the reduction that waits.
     pub parent_key: Hash,
@@ -248,7 +258,7 @@ impl Coordinator {
         };
         let (mut is_complete, _) = tokio::join!(biased; driver.drive(&mut should_stop), linking);
         while is_complete && request.context.executes_twice {
-            driver.progress.apply_checked_outcomes(&request.job.checked_outcomes.lock());
+            driver.progress.apply_checked_outcomes(&request.cache.checked_outcomes.lock());
             if !driver.progress.request_all_checks() {
                 break;
             }
@@ -258,7 +268,11 @@ impl Coordinator {
         self.announce_faults(&mut driver.progress).await;
         let result = collect_outcomes(&mut driver.progress, request.limits.inherited);
         if is_complete && result.is_ok() {
-            request.job.checked_outcomes.lock().extend(driver.progress.iterate_checked_outcomes());
+            request
+                .cache
+                .checked_outcomes
+                .lock()
+                .extend(driver.progress.iterate_checked_outcomes());
         }
         spending.append(driver.progress.take_spending());
         // A thunk with a failed argument may have another one that never finishes.

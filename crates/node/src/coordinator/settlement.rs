@@ -2,7 +2,7 @@
 
 use super::driver::{Event, RunDriver, RunGoal};
 use crate::billing::{Payments, ProvisionalCharges, create_payment, sum_payments};
-use crate::jobs::JobError;
+use crate::types::JobError;
 use hashfold_control::{Settlement, StatementState, Verification};
 use hashfold_model::{Kind, wire};
 use hashfold_scheduler::RunContext;

@@ -1,16 +1,11 @@
-//! Commits the conflicts that records reveal as determinism faults. The submodules look for
-//! conflicts, find their cause, and pass doubts on to published results.
+//! Commits the conflicts that records reveal as determinism faults.
 
-mod arbitration;
 mod doubts;
-mod review;
-mod sampling;
 
-pub(crate) use review::Reviewer;
-pub(crate) use sampling::RunningSamples;
+pub(crate) use doubts::Descendants;
 
-use crate::Services;
 use crate::component::{Component, deref_to_services};
+use crate::services::Services;
 use futures::future::{BoxFuture, join_all};
 use hashfold_control::{Command, ControlError, Fault, NO_NODE, ReviewCommand};
 use hashfold_model::{DiskId, Hash, Map, NodeIndex, Set, StepRecord, Witness};
@@ -20,10 +15,10 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 
 const MAX_QUEUED_CONFLICT_COUNT: usize = 1024;
-const RETRY_DELAY: Duration = Duration::from_millis(200);
-const COMPLETION_INTERVAL: Duration = Duration::from_secs(5);
+pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(200);
+pub(crate) const COMPLETION_INTERVAL: Duration = Duration::from_secs(5);
 /// Keeps an entry of the control log as small as one of publications.
-const MAX_KEYS_PER_COMMAND: usize = 3000;
+pub(crate) const MAX_KEYS_PER_COMMAND: usize = 3000;
 /// Each command makes the publications in flight stale, so a large fault is committed in bursts.
 const COMMANDS_PER_BURST: usize = 16;
 /// The time without a new fault before the next burst, in which other jobs can publish.
@@ -149,7 +144,7 @@ impl FaultLog {
         });
     }
 
-    async fn commit_faults(&self, faults: Vec<Fault>) {
+    pub(crate) async fn commit_faults(&self, faults: Vec<Fault>) {
         let commit_new_parts = |mut parts: Vec<Fault>| async move {
             // The leader and a run that has the dependants may list them at the same time.
             parts.retain(|part| !self.get_faults().includes_fault(part));
@@ -182,7 +177,7 @@ impl FaultLog {
     }
 
     /// Has the results of `nodes` reviewed, unless that began after `suspect_count` suspects.
-    async fn doubt_results(&self, nodes: Vec<NodeIndex>, suspect_count: u32) {
+    pub(crate) async fn doubt_results(&self, nodes: Vec<NodeIndex>, suspect_count: u32) {
         tracing::error!(?nodes, "one of the nodes caused a fault; their results are doubted");
         let create_command =
             |node| Command::Review(ReviewCommand::DoubtResults { node, suspect_count });
@@ -328,7 +323,7 @@ impl FaultLog {
         }
     }
 
-    async fn add_suspect(&self, suspect: DiskId) -> Result<(), ControlError> {
+    pub(crate) async fn add_suspect(&self, suspect: DiskId) -> Result<(), ControlError> {
         self.control.propose(Command::Review(ReviewCommand::AddSuspect(suspect))).await.map(drop)
     }
 }

@@ -1,84 +1,13 @@
 //! Decides whether a job may start: by its tenant's quotas, and by its share of the cluster's limits.
 
-use super::JobError;
 use super::Jobs;
-use super::Storage;
-use super::types::JobSettings;
-use crate::services::{
-    GraphReservation, STEP_STATE_BYTES, estimate_graph_bytes, estimate_queue_bytes,
-};
+use crate::services::STEP_STATE_BYTES;
+use crate::types::{JobError, JobSettings, RETRY_AFTER};
 use hashfold_control::{ControlError, JobEntry};
-use hashfold_model::{GraphError, GraphSize, JobId, SharedLimit, TenantId};
-use hashfold_scheduler::Progress;
-use std::time::Duration;
+use hashfold_model::{JobId, SharedLimit, TenantId};
 
 /// Bounds a coordinator's memory. A single job is limited only by `check_graph_memory`.
 const MAX_COORDINATED_STEP_COUNT: u64 = 4_000_000;
-pub(super) const RETRY_AFTER: Duration = Duration::from_secs(1);
-const MIN_CACHE_BYTES: u64 = 96 << 20;
-const MAX_CACHED_RESULT_BYTES: u64 = 1 << 30;
-
-impl Storage {
-    /// Refuses a graph of `encoded_bytes` that would exhaust the memory of its coordinator, and
-    /// then that of each successor. Returns the memory that any other needs.
-    pub(super) fn check_graph_memory(
-        &self,
-        size: Result<GraphSize, GraphError>,
-        encoded_bytes: usize,
-    ) -> Result<u64, JobError> {
-        let size = size.map_err(JobError::from_graph_error)?;
-        let required_bytes = estimate_graph_bytes(size, encoded_bytes);
-        self.check_required_memory(required_bytes, size.step_count, size.output_count)?;
-        Ok(required_bytes)
-    }
-
-    /// Refuses a planned job whose coordinator has `graph_bytes` for it, but lacks the memory for the
-    /// steps that it would execute itself.
-    pub(super) fn check_queue_memory(
-        &self,
-        progress: &Progress,
-        graph_bytes: u64,
-    ) -> Result<(), JobError> {
-        let graph = progress.graph();
-        let operations =
-            progress.iterate_assigned_steps(self.index).map(|s| graph.get_operation(s));
-        // The estimates include the steps' cached results, for which a large cache has room.
-        let cache_bytes = (self.options.memory_cache_bytes / 4 * 3).min(MAX_CACHED_RESULT_BYTES);
-        let cache_bytes = cache_bytes.saturating_sub(MIN_CACHE_BYTES);
-        let queue_bytes = operations.map(estimate_queue_bytes).sum::<u64>();
-        let required_bytes = graph_bytes + queue_bytes.saturating_sub(cache_bytes);
-        let (step_count, output_count) = (graph.step_count(), progress.outputs().len());
-        self.check_required_memory(required_bytes, step_count as u64, output_count as u64)
-    }
-
-    fn check_required_memory(
-        &self,
-        required_bytes: u64,
-        step_count: u64,
-        output_count: u64,
-    ) -> Result<(), JobError> {
-        let limit_bytes = self.options.graph_memory_bytes;
-        if required_bytes > limit_bytes {
-            return Err(JobError::TooLarge(format!(
-                "the graph, with {step_count} steps and {output_count} outputs, would need about \
-                 {required_bytes} bytes of memory, and node {} has {limit_bytes} for one graph; \
-                 split the graph, or give the nodes more --memory",
-                self.index
-            )));
-        }
-        Ok(())
-    }
-
-    /// The client repeats a request whose graph does not fit beside the node's other graphs.
-    pub(super) fn reserve_request_memory(
-        &self,
-        tenant: TenantId,
-        size_bytes: u64,
-    ) -> Result<GraphReservation, JobError> {
-        let reservation = self.try_reserve_graph((tenant, 0), size_bytes);
-        reservation.ok_or(JobError::Overloaded { retry_after: RETRY_AFTER })
-    }
-}
 
 /// Counts a submission's steps toward the node's limit until the control log does.
 pub(super) struct Admission<'a> {

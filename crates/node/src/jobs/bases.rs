@@ -3,12 +3,12 @@
 //! A coordinator keeps its last large jobs in memory. Nothing else depends on them: the new job
 //! stores its whole description, and a client whose base is gone sends the whole graph.
 
-use super::attachments::Description;
-use super::submission::{ReceivedGraph, list_stored_objects};
-use super::{JobError, JobOptions, Jobs};
+use super::Jobs;
+use super::submission::ReceivedGraph;
 use crate::coordinator::RunDriver;
 use crate::rpc::{CALL_TIMEOUT, SubmitChanges};
-use bytes::Bytes;
+use crate::storage::Description;
+use crate::types::{GraphChanges, JobError, JobOptions, list_stored_objects};
 use hashfold_control::{Attachment, Command, JobEnd};
 use hashfold_model::{DiskId, GraphDelta, Hash, JobId, Set, StepOrigins, TenantId};
 use hashfold_scheduler::{Inheritance, Manifest, RunContext};
@@ -17,16 +17,6 @@ use std::{collections::VecDeque, sync::Arc};
 /// The typical memory for one step of a base: its description, hash, topology and value.
 const BYTES_PER_STEP: u64 = 250;
 const MAX_BASE_COUNT: usize = 16;
-
-/// A graph as a delta from the graph of an earlier job.
-#[derive(Clone, serde::Serialize, serde::Deserialize)]
-pub struct GraphChanges {
-    pub base: JobId,
-    /// In the encoding of `GraphDelta::encode`.
-    pub delta: Bytes,
-    /// Bounds the encoding of the new graph, which a series of deltas could otherwise grow at will.
-    pub max_description_bytes: usize,
-}
 
 pub(super) struct Base {
     job: JobId,

@@ -1,10 +1,10 @@
 //! Tells a tenant what a graph would cost, from its own history alone.
 
-use super::attachments::Description;
-use super::submission::list_outputs;
-use super::{Estimate, JobError};
+use super::Jobs;
+use crate::billing::Payments;
 use crate::logging::LogError;
-use crate::{Jobs, billing::Payments};
+use crate::storage::Description;
+use crate::types::{Estimate, JobError, list_outputs};
 use bytes::Bytes;
 use hashfold_model::{Edge, Hash, Map, Operation, StepIndex, TenantId};
 use hashfold_replication::Effort;

@@ -5,12 +5,13 @@ use super::preparation::Authorization;
 use super::report::{ProgressObserver, build_report};
 use super::submission::PreparedJob;
 use super::supervisor::LiveJob;
-use super::types::{JobSettings, REPORT_FORMAT_VERSION, StoredReport};
-use super::{AnswerStatus, JobError, JobOptions};
 use crate::billing::sum_payments;
 use crate::coordinator::RunDriver;
 use crate::logging::LogError;
 use crate::services::GraphReservation;
+use crate::types::{
+    AnswerStatus, JobError, JobOptions, JobSettings, REPORT_FORMAT_VERSION, StoredReport,
+};
 use hashfold_control::{
     Command, ControlError, EndState, JobEnd, JobEntry, JobTotals, Rejection, Settlement,
 };
@@ -426,13 +427,14 @@ impl Jobs {
 /// The outcomes that `report` shows and that the tenant has not been given before.
 fn list_new_publications(progress: &Progress, report: &StoredReport) -> Vec<(Hash, Outcome)> {
     let outputs = progress.outputs().iter().zip(&report.outputs);
-    let publish = |(step, answer): (&u32, &super::Answer)| match progress.get_resolution(*step) {
-        StepResolution::Settled(outcome) if !progress.is_published(*step) => {
-            let is_shown = outcome.get_value().is_none() && !progress.is_beyond_budget(*step)
-                || matches!(answer.status, AnswerStatus::Ok(_));
-            is_shown.then_some((answer.computation, outcome))
-        }
-        _ => None,
-    };
+    let publish =
+        |(step, answer): (&u32, &crate::types::Answer)| match progress.get_resolution(*step) {
+            StepResolution::Settled(outcome) if !progress.is_published(*step) => {
+                let is_shown = outcome.get_value().is_none() && !progress.is_beyond_budget(*step)
+                    || matches!(answer.status, AnswerStatus::Ok(_));
+                is_shown.then_some((answer.computation, outcome))
+            }
+            _ => None,
+        };
     outputs.filter_map(publish).collect()
 }

@@ -1,8 +1,8 @@
 //! Answers a graph from the tenant's publications alone, without a job.
 
 use super::Jobs;
-use super::attachments::Description;
-use super::{Answer, JobError};
+use crate::storage::Description;
+use crate::types::{Answer, JobError};
 use bytes::Bytes;
 use hashfold_model::{Hash, TenantId};
 

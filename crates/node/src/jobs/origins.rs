@@ -3,11 +3,9 @@
 //! The step's record names one job as a hint. The same step may be in other jobs, with its inputs
 //! as literals or under other roots, so the others are searched if that job no longer serves.
 
-use super::JobError;
 use super::Jobs;
-use super::Storage;
-use super::attachments::Description;
-use super::submission::list_needed_objects;
+use crate::storage::Description;
+use crate::types::{JobError, list_needed_objects};
 use futures::{StreamExt, stream};
 use hashfold_control::{JobEntry, Lookup};
 use hashfold_model::{Graph, Hash, JobId, Origin, StepIndex, StepRecord, TenantId};
@@ -134,29 +132,5 @@ impl Jobs {
         let locations = self.locate_in_parts(Some(entry.spec.tenant), &inputs).await;
         let has_inputs = !locations.contains(&Err(LocateError::NotFound));
         Ok(Candidate { job: entry.id, graph, step: step as StepIndex, has_inputs })
-    }
-}
-
-impl Storage {
-    async fn find_origin(&self, tenant: TenantId, computation: Hash) -> Result<Origin, JobError> {
-        let has_origin = |record: &StepRecord| record.find_origin(tenant).is_some();
-        let search = self.replication.search_step_record(computation, has_origin).await;
-        let is_inconclusive = search.is_err();
-        if let Some(origin) = search.ok().flatten().and_then(|record| record.find_origin(tenant)) {
-            return Ok(origin);
-        }
-        let publication = self.control.read_local_publications(tenant, &[computation])?;
-        let is_inconclusive = is_inconclusive || self.is_segment_unreachable(&computation);
-        if !is_inconclusive && self.was_record_lost(&computation) {
-            return Err(JobError::Lost(format!(
-                "any record of {computation} was lost with three disks, and no job has the step \
-                 with its inputs; run its graph again"
-            )));
-        }
-        if is_inconclusive || publication[0] != Lookup::NotFound {
-            let message = format!("the record of {computation} may be on nodes that are down");
-            return Err(JobError::Unavailable(message));
-        }
-        Err(JobError::NotFound)
     }
 }

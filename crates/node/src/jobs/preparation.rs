@@ -1,10 +1,10 @@
 //! From a graph to its first plan: what is known already, what must be authorized, and what must run.
 
-use super::attachments::Description;
+use super::Jobs;
 use super::bases::Base;
-use super::submission::{list_needed_objects, list_outputs, list_stored_objects};
-use super::{JobError, Jobs};
 use crate::coordinator::{RunDriver, RunGoal};
+use crate::storage::Description;
+use crate::types::{JobError, list_needed_objects, list_outputs, list_stored_objects};
 use hashfold_control::Lookup;
 use hashfold_model::{Graph, Hash, Kind, Location, Set, StepIndex, StepOrigins};
 use hashfold_replication::LocateError;

@@ -1,14 +1,14 @@
 //! What any node answers about any job or publication.
 
 use super::Jobs;
-use super::Storage;
-use super::report::{FAULT_MESSAGE, MAX_DIAGNOSTIC_COUNT, append_diagnostic};
-use super::supervisor::LiveStatus;
-use super::types::{REPORT_FORMAT_VERSION, StoredReport};
-use super::{Answer, AnswerStatus, JobError, JobReport, JobStatus, Timeline};
+use super::report::MAX_DIAGNOSTIC_COUNT;
 use crate::rpc::GetLiveStatus;
+use crate::types::{
+    Answer, AnswerStatus, FAULT_MESSAGE, JobError, JobReport, JobStatus, LiveStatus, StoredReport,
+    Timeline, append_diagnostic,
+};
 use hashfold_control::{Command, JobEntry, Lookup};
-use hashfold_model::{Graph, Hash, JobId, Outcome, TenantId, wire};
+use hashfold_model::{Graph, Hash, JobId, Outcome, TenantId};
 use hashfold_replication::Effort;
 use std::{sync::Arc, time::Duration};
 
@@ -17,52 +17,6 @@ const REVIEW_TIMEOUT: Duration = Duration::from_secs(10);
 const STATUS_TIMEOUT: Duration = Duration::from_millis(500);
 /// A new coordinator has not heard the earlier requests.
 const ACCEPTANCE_REQUEST_INTERVAL: Duration = Duration::from_millis(200);
-
-impl Storage {
-    /// Another tenant's job is not found.
-    pub(super) async fn find_job(
-        &self,
-        tenant: TenantId,
-        job: JobId,
-    ) -> Result<JobEntry, JobError> {
-        if self.control.get_job(job)?.is_none() {
-            self.control.wait_for_read_barrier().await?;
-        }
-        let entry = self.control.get_job(job)?;
-        entry.filter(|entry| entry.spec.tenant == tenant).ok_or(JobError::NotFound)
-    }
-
-    pub(super) async fn wait_for_job(
-        &self,
-        tenant: TenantId,
-        job: JobId,
-        mut is_done: impl FnMut(&JobEntry) -> bool,
-    ) -> Result<JobEntry, JobError> {
-        let mut changes = self.control.subscribe_jobs();
-        loop {
-            let entry = self.find_job(tenant, job).await?;
-            if is_done(&entry) {
-                return Ok(entry);
-            }
-            changes.changed().await.map_err(|error| JobError::Unavailable(error.to_string()))?;
-        }
-    }
-
-    pub(super) async fn load_stored_report(
-        &self,
-        entry: &JobEntry,
-    ) -> Result<StoredReport, JobError> {
-        let Some(end) = &entry.end else { return Ok(StoredReport::default()) };
-        let bytes = match self.load_attachment(&end.report).await {
-            Err(_) if self.is_attachment_lost(entry.id, &end.report).await => {
-                return Err(JobError::Lost(format!("the report of job {} is lost", entry.id)));
-            }
-            result => result?,
-        };
-        wire::decode_versioned(REPORT_FORMAT_VERSION, &bytes)
-            .map_err(|error| JobError::Unavailable(format!("report of job {}: {error}", entry.id)))
-    }
-}
 
 impl Jobs {
     async fn query_coordinator(

@@ -1,7 +1,8 @@
 //! Verifies provisional payments once their keys' claims can be read, and refunds what was paid twice.
 
-use super::{JobError, Jobs};
+use super::Jobs;
 use crate::billing::{Payments, ProvisionalCharges, create_claim_record, create_payment};
+use crate::types::JobError;
 use futures::{StreamExt, stream};
 use hashfold_control::{Attachment, Command, Payment, ProvisionalPayment, Refund};
 use hashfold_model::{Hash, JobId, Map, TenantId};

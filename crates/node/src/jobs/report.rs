@@ -3,43 +3,24 @@
 use super::Jobs;
 use super::supervisor::LiveJob;
 use super::timeline::MAX_SAMPLE_COUNT;
-use super::types::StoredReport;
 use super::usage::itemize_bill;
-use super::{Answer, AnswerStatus, JobOptions, NodeTotals, ProcedureUsage, TimelineSample};
+use crate::types::{
+    Answer, AnswerStatus, JobOptions, NodeTotals, ProcedureUsage, StoredReport, TimelineSample,
+    append_diagnostic, describe_budget_stop, split_step_error,
+};
 use hashfold_control::{Command, EndState, OPERATOR_TENANT};
 use hashfold_model::{
-    DiagnosticBudget, Hash, Limit, Map, Operation, Outcome, SHORT_DIAGNOSTIC_BYTES, StepIndex,
-    abbreviate_diagnostic, abbreviate_text, quote_name,
+    DiagnosticBudget, Hash, Map, Operation, Outcome, SHORT_DIAGNOSTIC_BYTES, StepIndex,
+    abbreviate_text, quote_name,
 };
 use hashfold_scheduler::{Progress, StepError, StepResolution};
-use std::{borrow::Cow, cell::LazyCell, collections::BTreeMap, fmt::Display, time::Duration};
+use std::{cell::LazyCell, collections::BTreeMap, time::Duration};
 use tokio::time::Instant;
 
 const INITIAL_SAMPLE_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_STATUS_INTERVAL: Duration = Duration::from_millis(100);
 /// A diagnostic has up to 8 KiB, so only this many answers of a report or a lookup include theirs.
 pub(super) const MAX_DIAGNOSTIC_COUNT: usize = 1000;
-
-pub(crate) fn append_diagnostic(summary: impl Display, diagnostic: &str) -> String {
-    match diagnostic.trim_end() {
-        "" => summary.to_string(),
-        diagnostic => format!("{summary}: {}", abbreviate_diagnostic(diagnostic)),
-    }
-}
-
-pub(crate) fn describe_step_error(error: &StepError) -> String {
-    let (summary, log) = split_step_error(error);
-    append_diagnostic(summary, log)
-}
-
-/// Starts the error of each output that the budget withholds.
-pub const BUDGET_STOP_PREFIX: &str = "the job stopped at its budget";
-
-pub(crate) fn describe_budget_stop(budget: Option<u64>) -> String {
-    format!("{BUDGET_STOP_PREFIX} of {} credits", budget.unwrap_or_default())
-}
-
-pub(crate) const FAULT_MESSAGE: &str = "executions disagreed; `hashfold faults` lists the evidence";
 
 /// Copies a run's progress to its `LiveJob` at intervals, and enforces the budget.
 pub(super) struct ProgressObserver<'a> {
@@ -192,20 +173,6 @@ fn list_usage(progress: &mut Progress) -> Vec<ProcedureUsage> {
         }
     }
     itemize_bill(bill, &modules)
-}
-
-/// Splits the description of `error` into its summary and the step's log, which may be empty.
-fn split_step_error(error: &StepError) -> (Cow<'_, str>, &str) {
-    match error {
-        StepError::Failure { failure, diagnostic } => (failure.to_string().into(), diagnostic),
-        StepError::Aborted(message) => {
-            let parts = message.split_once(": ");
-            let parts = parts.filter(|_| message.starts_with(Limit::MESSAGE_PREFIX));
-            let (summary, log) = parts.unwrap_or((message, ""));
-            (summary.into(), log)
-        }
-        StepError::DeterminismFault => (FAULT_MESSAGE.into(), ""),
-    }
 }
 
 /// Whether the budget stopped `step`, or does not pay for the outcome that its answer would show.

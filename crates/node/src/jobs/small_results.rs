@@ -1,7 +1,7 @@
 //! Returns the bytes of a few small results with the report, which saves the client a download.
 
 use super::Jobs;
-use super::{Answer, AnswerStatus};
+use crate::types::{Answer, AnswerStatus};
 use bytes::Bytes;
 use hashfold_model::{Handle, Kind, Location, Object};
 use hashfold_replication::TransferMeter;

@@ -1,11 +1,12 @@
 //! Evaluates and verifies any step of an earlier job by its computation hash.
 
 use super::Jobs;
-use super::attachments::Description;
 use super::origins::Candidate;
-use super::report::{FAULT_MESSAGE, describe_step_error};
-use super::{Answer, AnswerStatus, JobError, JobOptions};
 use crate::coordinator::{RunDriver, RunGoal};
+use crate::storage::Description;
+use crate::types::{
+    Answer, AnswerStatus, FAULT_MESSAGE, JobError, JobOptions, describe_step_error,
+};
 use hashfold_control::Lookup;
 use hashfold_model::{
     Edge, Graph, GraphBuilder, Hash, JobId, Kind, Label, Map, StepIndex, TenantId,

@@ -1,20 +1,18 @@
 //! From a description to a started job: admission, storing the description, and `Start`.
 
 use super::Jobs;
-use super::attachments::Description;
 use super::bases::Base;
 use super::preparation::Authorization;
-use super::retention::RemovalGuard;
-use super::types::JobSettings;
-use super::{JobError, JobOptions};
 use crate::coordinator::RunDriver;
+use crate::retention::RemovalGuard;
 use crate::services::{GraphReservation, STEP_STATE_BYTES};
+use crate::storage::Description;
+use crate::types::{JobError, JobOptions, JobSettings, list_stored_objects};
 use bytes::Bytes;
 use futures::FutureExt;
 use hashfold_control::{Attachment, Command, JobSpec, MAX_INLINE_BYTES};
-use hashfold_model::{Coverage, Graph, Hash, JobId, Kind, Set, StepIndex, StepOrigins, TenantId};
+use hashfold_model::{Coverage, Graph, Hash, JobId, Kind, StepOrigins, TenantId};
 use hashfold_replication::UploadContents;
-use hashfold_scheduler::ValueId;
 use std::sync::Arc;
 use tokio::time::Instant;
 
@@ -33,16 +31,6 @@ pub(super) struct PreparedJob {
     /// The trees among the job's stored objects, if this node has verified all of those.
     pub verified_trees: Option<Vec<Hash>>,
     pub memory: GraphReservation,
-}
-
-/// The objects that the steps of `graph` name, other than its literals, with their indexes. Any
-/// other entry of its table was never authorized, and must not be protected or granted.
-pub(super) fn list_stored_objects(graph: &Graph) -> impl Iterator<Item = (u32, Hash)> {
-    list_needed_objects(graph, &vec![true; graph.step_count()]).into_iter()
-}
-
-pub(crate) fn list_outputs(graph: &Graph) -> Vec<StepIndex> {
-    graph.labels().iter().filter(|label| label.is_output).map(|label| label.step).collect()
 }
 
 impl Jobs {
@@ -264,20 +252,4 @@ impl Jobs {
         }
         result
     }
-}
-
-pub(crate) fn list_needed_objects(graph: &Graph, is_needed: &[bool]) -> Vec<(u32, Hash)> {
-    let mut is_object_needed = vec![false; graph.objects().len()];
-    for step in (0..).zip(is_needed).filter(|(_, is_needed)| **is_needed).map(|(step, _)| step) {
-        for edge in graph.get_edges(step) {
-            if let Some(ValueId::Object(index)) = ValueId::from_edge(*edge) {
-                is_object_needed[index as usize] = true;
-            }
-        }
-    }
-    let literals: Set<Hash> = graph.literals().iter().map(|b| Kind::Blob.hash_bytes(b)).collect();
-    let objects = (0..).zip(graph.objects().iter().copied());
-    objects
-        .filter(|(index, hash)| is_object_needed[*index as usize] && !literals.contains(hash))
-        .collect()
 }

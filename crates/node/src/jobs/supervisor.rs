@@ -3,29 +3,23 @@
 use super::bases::Bases;
 use super::submission::PreparedJob;
 use super::timeline::History;
-use super::{Retention, Storage, Timeline};
-use crate::Services;
 use crate::component::{Component, deref_to_services};
 use crate::coordinator::Coordinator;
-use crate::faults::{FaultLog, Reviewer};
+use crate::faults::FaultLog;
+use crate::retention::Retention;
+use crate::reviewer::Reviewer;
 use crate::rpc::GetLiveStatus;
-use hashfold_control::{JobSpec, JobTotals};
+use crate::services::Services;
+use crate::storage::Storage;
+use crate::types::{LiveStatus, Timeline};
+use hashfold_control::JobSpec;
 use hashfold_model::{JobId, Map, Set, TenantId};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use tokio::{sync::Notify, time::Instant};
 use tokio_util::sync::CancellationToken;
-
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct LiveStatus {
-    pub totals: JobTotals,
-    pub finished_step_count: u64,
-    pub waiting_for: Option<String>,
-    pub timeline: Timeline,
-}
 
 #[derive(Default)]
 pub(super) struct LiveJob {
@@ -61,7 +55,7 @@ pub struct JobsParts {
     pub(super) admitted_step_counts: Mutex<Map<TenantId, u64>>,
     pub(super) bases: Mutex<Bases>,
     /// The tenants for which this node runs a prefix.
-    pub(super) prefix_tenants: Mutex<Set<TenantId>>,
+    pub(crate) prefix_tenants: Mutex<Set<TenantId>>,
     /// Of unfinished jobs, for their next coordinators.
     pub(super) timeline_copies: Mutex<Map<JobId, Timeline>>,
 }

@@ -3,8 +3,8 @@
 
 use super::Jobs;
 use super::supervisor::LiveJob;
-use super::{NodeTotals, Timeline, TimelineSample};
 use crate::rpc::{LoadTimeline, SaveTimeline};
+use crate::types::{NodeTotals, Timeline, TimelineSample};
 use futures::future::join_all;
 use hashfold_control::JobEntry;
 use hashfold_model::{JobId, NodeIndex, NodeList, Set};

@@ -1,7 +1,8 @@
 //! The items of a job's bill. The report has them, and the control log has them without names.
 
-use super::{JobError, Jobs, ProcedureUsage};
+use super::Jobs;
 use crate::billing::sum_payments;
+use crate::types::{JobError, ProcedureUsage};
 use hashfold_control::JobEntry;
 use hashfold_model::{Hash, Map};
 use hashfold_scheduler::{Bill, ProcedureTotals};

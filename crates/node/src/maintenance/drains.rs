@@ -2,42 +2,13 @@
 
 use super::Maintenance;
 use crate::logging::LogError;
-use futures::future::BoxFuture;
-use hashfold_control::{Command, Control, ControlError, LedgerUpdate, MembershipCommand};
-use hashfold_model::{DiskId, NodeIndex};
-use hashfold_replication::{DrainMark, is_development_cluster};
-use std::{fmt, time::Duration};
+use hashfold_control::{Command, ControlError, LedgerUpdate, MembershipCommand};
+use hashfold_model::NodeIndex;
+use hashfold_replication::is_development_cluster;
+use std::time::Duration;
 use tokio::time::sleep;
 
 const DRAIN_CHECK_INTERVAL: Duration = Duration::from_secs(1);
-
-pub(crate) struct LoggedDrainMark {
-    pub control: Control,
-    pub index: NodeIndex,
-}
-
-impl LoggedDrainMark {
-    fn get_disk(&self) -> DiskId {
-        (self.index, self.control.get_status().incarnation)
-    }
-}
-
-impl fmt::Debug for LoggedDrainMark {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str("LoggedDrainMark")
-    }
-}
-
-impl DrainMark for LoggedDrainMark {
-    fn is_set(&self) -> bool {
-        self.control.find_drain_state(self.get_disk()).is_none_or(|drain| drain.is_marked)
-    }
-
-    fn clear(&self) -> BoxFuture<'_, bool> {
-        let command = MembershipCommand::ClearDrained { disk: self.get_disk() };
-        Box::pin(async { self.control.propose(Command::Membership(command)).await.is_ok() })
-    }
-}
 
 /// `generation` must have been read before the evidence for the mark.
 fn create_mark(node: NodeIndex, generation: u64) -> Command {

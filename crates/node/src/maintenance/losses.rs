@@ -4,8 +4,7 @@
 //! The same holds for a ring with disks that were added since. Its data may have been copied
 //! in between, so the verdict errs only toward reporting a loss.
 
-use super::HealthSurvey;
-use super::Maintenance;
+use super::{HealthSurvey, Maintenance};
 use hashfold_control::{Command, ControlError, DiskLedger, HolderDisk, LedgerUpdate};
 use hashfold_model::{ClusterView, Member, MemberRole, NodeIndex, Position, REPLICA_COUNT, Set};
 use parking_lot::Mutex;

@@ -6,11 +6,11 @@ mod losses;
 mod placement;
 mod stopping;
 
-pub(crate) use drains::LoggedDrainMark;
+pub(crate) use health::GetHealth;
 pub use health::{HealthReport, HealthSurvey};
 
-use crate::Services;
 use crate::component::{Component, deref_to_services};
+use crate::services::Services;
 use losses::LossCache;
 use placement::ConfirmationDeadline;
 

@@ -1,7 +1,6 @@
 //! Decides whether a node can be lost without breaking a promise.
 
-use super::HealthSurvey;
-use super::Maintenance;
+use super::{HealthSurvey, Maintenance};
 use hashfold_model::{DiskId, Member, MemberRole, NodeIndex, REPLICA_COUNT};
 
 /// A smaller cluster acknowledges writes with the nodes that are live.

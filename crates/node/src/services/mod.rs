@@ -3,6 +3,8 @@
 mod await_memory;
 mod connectivity;
 mod graph_memory;
+mod holds;
+mod logged_state;
 mod parts;
 mod records;
 
@@ -11,22 +13,31 @@ pub(crate) use graph_memory::{
     GraphReservation, QUEUED_APPLICATION_BYTES, STEP_STATE_BYTES, estimate_graph_bytes,
     estimate_queue_bytes,
 };
+pub(crate) use holds::{Hold, Loans, Release};
 pub(crate) use parts::PendingParts;
 
 use crate::component::Component;
-use crate::jobs::LoggedTombstones;
-use crate::maintenance::LoggedDrainMark;
-use crate::worker::Loans;
-use crate::{NodeOptions, StartError};
+use crate::options::NodeOptions;
 use hashfold_archive::{Archive, ArchiveOptions};
-use hashfold_control::{Control, Faults};
+use hashfold_control::{Control, ControlError, Faults};
 use hashfold_model::{ClusterView, Engine, NodeIndex, TenantId};
 use hashfold_replication::{FaultReporter, ReadBarrier, Replication, ReplicationOptions};
 use hashfold_store::{Disk, ObjectStore, ObjectStoreOptions};
 use hashfold_transport::{Tasks, Transport, watch};
+use logged_state::{LoggedDrainMark, LoggedTombstones};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use tokio::{runtime, time::Instant};
+
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error(transparent)]
+    Store(#[from] hashfold_store::Error),
+    #[error(transparent)]
+    Control(#[from] ControlError),
+    #[error("cannot start an execution thread: {0}")]
+    Thread(#[from] std::io::Error),
+}
 
 pub type Services = Component<ServiceParts>;
 

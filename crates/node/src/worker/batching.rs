@@ -5,9 +5,8 @@
 //! at once. Workers write at the same instants of their clocks, which lets replicas share syncs, and
 //! owners combine their groups' batches. Clocks that disagree only cost messages.
 
-use super::Worker;
 use super::recording::CompletedStep;
-use super::{State, WorkerRun};
+use super::{State, Worker, WorkerRun};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::{sync::Semaphore, time::timeout};
 

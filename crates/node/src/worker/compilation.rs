@@ -6,10 +6,10 @@
 //!
 //! A check uses a separate compilation of its own node, so that wrong code cannot confirm itself.
 
-use super::Worker;
 use super::host::LocalHost;
-use super::{Hold, Task};
+use super::{Task, Worker};
 use crate::rpc::{Compile, CompileError};
+use crate::services::Hold;
 use futures::FutureExt;
 use hashfold_model::{
     Abort, CodeOrigin, CodeVariant, CompilationPriority, Handle, Hash, Location, Map, NodeIndex,
@@ -41,7 +41,7 @@ enum Code {
     NotExchanged,
 }
 
-pub(super) fn compute_compile_timeout(module: &Handle) -> Duration {
+pub(crate) fn compute_compile_timeout(module: &Handle) -> Duration {
     COMPILE_TIMEOUT_PER_MIB * module.size.div_ceil(1 << 20).clamp(1, 30) as u32
 }
 

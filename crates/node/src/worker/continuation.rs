@@ -1,13 +1,13 @@
 //! Steps that wait without a slot or an instance, and are then replayed or continued.
 
-use super::Task;
-use super::Worker;
-use super::execution::{Continuation, Stop};
+use super::execution::Continuation;
 use super::lookups::{Hit, Miss};
 use super::recording::CompletedStep;
 use super::relocation::{Destination, RelocationRequest};
 use super::running::count_timeouts;
+use super::{Task, Worker};
 use crate::coordinator::{Evaluated, NestedRequest};
+use crate::types::Stop;
 use futures::future::{BoxFuture, FutureExt, Shared};
 use hashfold_model::{
     Argument, CodeVariant, Failure, Handle, Hash, Limit, Location, NodeList, Object, Outcome,
@@ -121,7 +121,7 @@ impl Worker {
                 timeout_count: count_timeouts(task),
                 ..run.context
             },
-            job: run.job.clone(),
+            cache: run.job.thunk_cache.clone(),
             parent_key: continuation.key,
             locations: handles.map(|h| (h.hash, continuation.locate_object(task, h))).collect(),
             limits: continuation.get_thunk_limits(task),

@@ -3,10 +3,9 @@
 //! A small value travels with its bytes while the receiver has credit. Any other is lent, and the
 //! receiver fetches it. Nothing waits for a timer: the transport batches while a socket is busy.
 
-use super::Worker;
-use super::holds::{Hold, Release};
-use super::{Arrival, Delivery, WorkerRun};
+use super::{Arrival, Delivery, Worker, WorkerRun};
 use crate::rpc::{CALL_TIMEOUT, Deliver, DeliverBulk, ReleaseLoans};
+use crate::services::{Hold, Release};
 use bytes::Bytes;
 use hashfold_model::{CHUNK_BYTES, Handle, Kind, Map, NodeIndex, Object};
 use hashfold_scheduler::{AssignedStep, KnownValue, RunId, TINY_VALUE_BYTES, ValueId};

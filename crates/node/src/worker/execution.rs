@@ -1,17 +1,16 @@
 //! One attempt at a step in a slot: its reduction, and the tail calls that need no waiting.
 
-use super::Worker;
 use super::continuation::{Suspension, requires_other_executor};
-use super::holds::Hold;
 use super::host::NodeHost;
 use super::recording::CompletedStep;
 use super::running::{History, Interruption};
-use super::{State, Task};
-use crate::jobs::{append_diagnostic, describe_budget_stop};
+use super::{State, Task, Worker};
+use crate::services::Hold;
+use crate::types::{Stop, append_diagnostic, describe_budget_stop};
 use hashfold_model::{
     Abort, Argument, Claim, CodeOrigin, CodeVariant, Completion, Cost, FUEL_PER_CREDIT, Handle,
-    Hash, Kind, Limit, Limits, Location, Map, NodeIndex, NodeList, Operation, Outcome,
-    PricedExecution, Selector, Set, StepRecord, Thunk, Usage, Value, rules,
+    Hash, Kind, Limit, Limits, Location, Map, NodeList, Operation, Outcome, PricedExecution,
+    Selector, Set, StepRecord, Thunk, Usage, Value, rules,
 };
 use hashfold_scheduler::{Charge, ExecutionMode, Spending, StepResult};
 use smallvec::SmallVec;
@@ -85,19 +84,6 @@ pub(super) enum Ending {
     Outcome { outcome: Outcome, diagnostic: String },
     Suspended(Suspension),
     Stopped(Stop),
-}
-
-/// Why a step ends here without an outcome.
-#[derive(Clone, Debug)]
-pub(crate) enum Stop {
-    Aborted(String),
-    Faulted,
-    Missing(Hash),
-    Unable,
-    CompilerFailure(String),
-    ExceedsMemory { larger_worker: NodeIndex, message: String },
-    DiskFull,
-    TimedOut,
 }
 
 pub(super) struct Attempt {

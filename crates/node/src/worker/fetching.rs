@@ -1,8 +1,7 @@
 //! Performs the queue's fetches, and finds out which of a step's inputs are lost.
 
-use super::Worker;
-use super::holds::Hold;
-use super::{Fetch, Task};
+use super::{Fetch, Task, Worker};
+use crate::services::Hold;
 use futures::future::join_all;
 use hashfold_model::{Hash, Kind, Location};
 use hashfold_replication::TransferMeter;

@@ -1,8 +1,7 @@
 //! Carries the messages with which idle workers take steps from busy ones.
 
-use super::Worker;
 use super::deliveries::is_pushed;
-use super::{Departure, State};
+use super::{Departure, State, Worker};
 use crate::rpc::{Advertise, Assign, CALL_TIMEOUT, RequestSteps, StepReply};
 use hashfold_model::{ClusterView, Edge, NodeIndex};
 use hashfold_scheduler::{Assignment, StepRequest};

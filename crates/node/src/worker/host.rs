@@ -1,13 +1,13 @@
 //! What an execution reads and awaits: the local store first, then other nodes.
 
-use super::Task;
-use super::Worker;
 use super::chunk_reader::{ChunkReader, ChunkRequest};
 use super::continuation::Suspension;
-use super::execution::{Continuation, Ending, Stop};
+use super::execution::{Continuation, Ending};
 use super::read_ahead::{ArgumentReadAhead, list_next_blobs};
 use super::relocation::ReplayEstimate;
 use super::rereads::ReadPolicy;
+use super::{Task, Worker};
+use crate::types::Stop;
 use bytes::Bytes;
 use futures::future::{BoxFuture, FutureExt};
 use hashfold_model::{Abort, Handle, Hash, Host, Kind, Map, Object, Outcome, Tree, Value};

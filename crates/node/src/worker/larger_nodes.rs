@@ -3,8 +3,8 @@
 //! The leader asks every worker and briefly keeps the answers, so that no other node connects to all.
 
 use super::Worker;
-use super::execution::Stop;
 use crate::rpc::{FindLargerWorker, GetStepMemory};
+use crate::types::Stop;
 use futures::future::join_all;
 use hashfold_model::{Member, MemberRole, NodeIndex};
 use hashfold_replication::Unavailable;

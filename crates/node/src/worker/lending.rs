@@ -1,7 +1,8 @@
 //! Lends cached values to a coordinator that plans steps again.
 
-use super::{Hold, Worker};
+use super::Worker;
 use crate::rpc::{BorrowValues, LentValue, LentValues};
+use crate::services::Hold;
 use hashfold_model::{Handle, Kind, Set, Tree};
 
 impl Worker {

@@ -1,8 +1,9 @@
 //! The limits of a step's current reduction, and what its records may say about them.
 
-use super::execution::{Continuation, Stop};
+use super::execution::Continuation;
 use super::{Task, Worker};
 use crate::coordinator::ThunkLimits;
+use crate::types::Stop;
 use hashfold_model::{Claim, Cost, Hash, Limits, Set, Thunk, Value};
 use std::sync::Arc;
 
@@ -73,7 +74,10 @@ impl Worker {
         let Some(lazy_limits) = run.context.lazy_limits.filter(|_| is_received) else {
             return Ok(());
         };
-        let table = self.coordinator.load_limits_table(lazy_limits, &run.job, &run.meter).await?;
+        let table = self
+            .coordinator
+            .load_limits_table(lazy_limits, &run.job.thunk_cache, &run.meter)
+            .await?;
         if let Some(limits) =
             continuation.get_thunk_limits(task).find_described_limits(&table, &hash)
         {

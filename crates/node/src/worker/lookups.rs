@@ -1,12 +1,12 @@
 //! Performs the queue's lookups of resolved keys.
 
-use super::Worker;
-use super::execution::{Continuation, Stop};
-use super::holds::Hold;
+use super::execution::Continuation;
 use super::recording::CompletedStep;
 use super::running::Interruption;
-use super::{State, Task};
+use super::{State, Task, Worker};
 use crate::billing::Payments;
+use crate::services::Hold;
+use crate::types::Stop;
 use hashfold_model::{
     Cost, Evidence, Hash, Limits, Location, NodeIndex, Outcome, StepRecord, Value, rules,
 };

@@ -7,9 +7,10 @@
 
 use super::Worker;
 use super::continuation::Suspension;
-use super::execution::{Ending, Stop};
+use super::execution::Ending;
 use super::running::{Phase, RunningExecution, RunningExecutions};
 use super::sharing::{MIN_PROTECTED_TIME, QUANTUM};
+use crate::types::Stop;
 use hashfold_model::{Set, TenantId, UNRESERVED_MEMORY_BYTES};
 use std::time::Duration;
 use tokio::time::Instant;

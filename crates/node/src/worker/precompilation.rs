@@ -4,13 +4,10 @@
 
 use super::Worker;
 use super::compilation::compute_compile_timeout;
-use crate::Node;
 use crate::rpc::{Compile, CompileError, LoadModules, Precompile};
-use futures::{StreamExt, future::join_all, stream};
-use hashfold_model::{Handle, Hash, Location, Position, TenantId};
+use futures::future::join_all;
+use hashfold_model::{Handle, Location, Position, TenantId};
 use hashfold_replication::TransferMeter;
-
-const CONCURRENT_WORKER_COUNT: usize = 256;
 
 impl Worker {
     /// Starts to compile an uploaded module, and returns at once.
@@ -31,7 +28,7 @@ impl Worker {
     }
 
     /// Returns `module` if a node has its code.
-    async fn precompile_module(
+    pub(crate) async fn precompile_module(
         &self,
         tenant: TenantId,
         module: Location,
@@ -67,30 +64,5 @@ impl Worker {
         // Code serves every later job too, so no job's transfers include it.
         let meter = TransferMeter::default();
         join_all(modules.iter().map(|module| self.load_module(tenant, module, &meter))).await;
-    }
-}
-
-impl Node {
-    /// Returns once the reachable workers have the code of those of `hashes` that are valid modules
-    /// of the tenant, or have failed to get it.
-    pub async fn distribute_modules(&self, tenant: TenantId, hashes: &[Hash]) {
-        let locations =
-            self.retention.locate_current_objects(tenant, hashes).await.into_iter().flatten();
-        let compilations =
-            locations.map(|module| self.worker.precompile_module(tenant, module, true));
-        let modules: Vec<Location> = join_all(compilations).await.into_iter().flatten().collect();
-        let timeouts = modules.iter().map(|module| compute_compile_timeout(&module.handle));
-        let Some(timeout) = timeouts.max() else { return };
-        let view = self.get_view();
-        let workers = view.members().iter().filter(|member| member.can_execute());
-        let workers: Vec<_> = workers
-            .map(|member| member.index)
-            .filter(|node| self.is_reachable(&view, *node))
-            .collect();
-        let load_modules = |worker| {
-            let request = LoadModules { tenant, modules: modules.clone() };
-            async move { _ = self.transport.call(worker, request, timeout).await }
-        };
-        stream::iter(workers).for_each_concurrent(CONCURRENT_WORKER_COUNT, load_modules).await;
     }
 }

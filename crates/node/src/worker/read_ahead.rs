@@ -3,8 +3,7 @@
 //! Other threads read, receive and verify them while the procedure computes, and none is cached
 //! (journal/performance.md). An argument that is not loaded here is read as usual.
 
-use super::Task;
-use super::Worker;
+use super::{Task, Worker};
 use bytes::Bytes;
 use futures::future::{BoxFuture, FutureExt};
 use hashfold_model::{Handle, Hash, Kind, Location, Map, Operation, Value};

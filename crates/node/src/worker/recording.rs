@@ -1,12 +1,11 @@
 //! Records every finished execution (I6), and reports it once the record is acknowledged.
 
-use super::Worker;
 use super::costs::{StepCosts, create_caller_cost};
 use super::deliveries::is_pushed;
 use super::execution::{Continuation, TailCall};
-use super::holds::Hold;
-use super::{Arrival, State, Task, WorkerRun};
+use super::{Arrival, State, Task, Worker, WorkerRun};
 use crate::rpc::{CALL_TIMEOUT, ReportSteps};
+use crate::services::Hold;
 use futures::future::{FutureExt, OptionFuture, join_all};
 use hashfold_model::{
     Claim, Cost, Evidence, Handle, Hash, Kind, Limits, Location, NodeIndex, NodeList, Origin,

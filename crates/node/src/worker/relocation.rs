@@ -5,10 +5,9 @@
 //! read. On the other node it is replayed, and its awaits are memo hits. It moves again only for
 //! twice the bytes that it moved to, so it never returns for a value that it has already read.
 
-use super::Task;
-use super::Worker;
 use super::continuation::MAX_PLACEMENT_DEPTH;
 use super::execution::Continuation;
+use super::{Task, Worker};
 use hashfold_model::{Handle, Hash, Kind, NodeIndex, NodeList, Outcome, Value};
 use hashfold_scheduler::ExecutionMode;
 use std::{collections::BTreeMap, time::Duration};

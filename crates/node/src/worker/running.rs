@@ -5,11 +5,10 @@
 //! It cannot tell those from a slow or paused node, so it never fails a step (I2, P4): the step is
 //! retried with a longer timeout, and finishes once that exceeds the time that it needs.
 
-use super::Worker;
 use super::lookups::Hit;
 use super::sharing::MIN_PROTECTED_TIME;
 use super::stalls::Stalls;
-use super::{Task, WorkerRun};
+use super::{Task, Worker, WorkerRun};
 use hashfold_model::{Limits, Map, TenantId};
 use hashfold_scheduler::{Binding, RunId, Ticket, WorkerStatus};
 use std::{sync::Arc, time::Duration};

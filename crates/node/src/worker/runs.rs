@@ -1,10 +1,9 @@
 //! The runs in which this node takes part, from their first assignment to their end.
 
-use super::State;
-use super::Worker;
-use crate::coordinator::LimitsTable;
+use super::{State, Worker};
+use crate::coordinator::ThunkCache;
 use crate::rpc::{Assign, CALL_TIMEOUT, FindEndedRuns};
-use hashfold_model::{DiskId, Hash, JobId, Map, NodeIndex, Outcome, Set};
+use hashfold_model::{DiskId, Hash, JobId, NodeIndex, Set};
 use hashfold_replication::TransferMeter;
 use hashfold_scheduler::{Assignment, Refusal, RunContext, RunId, WorkerStatus};
 use parking_lot::Mutex;
@@ -41,11 +40,7 @@ pub(crate) struct WorkerRun {
 pub(crate) struct WorkerJob {
     /// The thunks that this node has evaluated at run time.
     pub(super) thunk_count: AtomicU64,
-    /// The awaited thunks that a second execution has confirmed. Checking one again for each path of
-    /// awaits that leads to it would take exponential time.
-    pub checked_outcomes: Mutex<Map<Hash, Outcome>>,
-    /// The tables of [`RunContext::lazy_limits`] that this node has loaded, by hash.
-    pub limits_tables: tokio::sync::Mutex<Map<Hash, LimitsTable>>,
+    pub(super) thunk_cache: Arc<ThunkCache>,
     pub(super) rereads: super::rereads::Rereads,
     pub(super) disk_shortage: Mutex<super::disk_shortage::DiskShortage>,
 }

@@ -1,10 +1,10 @@
 //! The threads that execute steps. At most `slot_count` of them run steps of one tenant at once.
 
-use super::Worker;
-use super::execution::{Attempt, Ending, Stop};
+use super::execution::{Attempt, Ending};
 use super::running::Phase;
 use super::sharing::QUANTUM;
-use super::{State, Task};
+use super::{State, Task, Worker};
+use crate::types::Stop;
 use parking_lot::MutexGuard;
 use std::sync::atomic::Ordering;
 use std::time::Duration;

@@ -18,6 +18,7 @@ mod harness;
 mod isolation;
 mod job_inputs;
 mod large_cluster;
+mod layers;
 mod limit_scope;
 mod limits;
 mod maintenance;

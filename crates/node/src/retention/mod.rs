@@ -1,0 +1,82 @@
+//! Decides how long objects are kept. `docs/retention.md` describes the protocol.
+//!
+//! A *root* is a job or the trees of an upload request, and is an entry of the control log. A
+//! *removal* gives tombstones to objects that no root needs, in one entry. *Pins* are an index from
+//! objects to roots, which is built in the background, so that a removal reads few roots.
+//! `tests/retention_model.rs` checks the protocol.
+
+mod evaluations;
+mod guard;
+mod index;
+mod maintenance;
+mod removal;
+mod roots;
+mod search;
+mod sweep;
+mod uploads;
+
+pub(crate) use guard::RemovalGuard;
+pub use uploads::Uploader;
+
+use crate::component::{Component, deref_to_services};
+use crate::faults::FaultLog;
+use crate::maintenance::Maintenance;
+use crate::services::Services;
+use crate::storage::Storage;
+use crate::types::JobError;
+use crate::worker::Worker;
+use hashfold_model::{Hash, JobId};
+use index::IndexLocks;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DeletionStatus {
+    Deleted,
+    NotFound,
+    /// This job returned the object, and is not released.
+    Result(JobId),
+    /// This job is unfinished, or returned a result that depends on the object.
+    UsedByJob(JobId),
+    /// This tree of the tenant stays, and contains the object.
+    EntryOf(Hash),
+    /// The object was uploaded after a removal that followed the start of this deletion.
+    UploadedLater,
+}
+
+/// Accepts uploads, and deletes, releases and expires objects.
+pub type Retention = Component<RetentionParts>;
+
+pub struct RetentionParts {
+    services: Services,
+    maintenance: Maintenance,
+    storage: Storage,
+    fault_log: FaultLog,
+    worker: Worker,
+    index_locks: IndexLocks,
+}
+
+deref_to_services!(RetentionParts);
+
+impl Retention {
+    pub(crate) fn start(
+        services: &Services,
+        maintenance: &Maintenance,
+        storage: &Storage,
+        fault_log: &FaultLog,
+        worker: &Worker,
+    ) -> Self {
+        let retention = Self::from(RetentionParts {
+            services: services.clone(),
+            maintenance: maintenance.clone(),
+            storage: storage.clone(),
+            fault_log: fault_log.clone(),
+            worker: worker.clone(),
+            index_locks: IndexLocks::default(),
+        });
+        retention.start_retention_tasks();
+        retention
+    }
+}
+
+fn create_unavailable_error(error: impl ToString) -> JobError {
+    JobError::Unavailable(error.to_string())
+}

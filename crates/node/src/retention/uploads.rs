@@ -1,0 +1,398 @@
+//! Uploads and reads that are ordered with the tenant's removals.
+
+use super::Retention;
+use super::guard::{MAX_ATTEMPT_COUNT, RemovalCheck, RemovalGuard, create_contention_error};
+use super::roots::ReachedObjects;
+use crate::types::JobError;
+use bytes::Bytes;
+use futures::{Stream, TryStreamExt};
+use hashfold_control::{Command, RetentionCommand, TreeRoot};
+use hashfold_model::{
+    Handle, Hash, Kind, Location, MODULE_HEADER, NodeList, Object, Position, Set, TenantId, Tree,
+    TreeEntry,
+};
+use hashfold_replication::{
+    ExpectedBlob, Grant, GrantState, GrantedObject, LocateError, StoreError,
+};
+
+/// Bounds a log entry.
+const MAX_ROOT_TREE_COUNT: usize = 65_536;
+
+/// Who sends objects, and for how long.
+#[derive(Clone, Copy, Debug)]
+pub struct Uploader {
+    pub tenant: TenantId,
+    /// The objects are a job's inputs, which the release of their last job removes.
+    pub is_input: bool,
+    /// The epoch before the client's first attempt. The upload fails if one of its objects was
+    /// removed since, because it may be a delayed attempt that nobody awaits.
+    pub client_epoch: Option<u64>,
+}
+
+/// An upload that stays until it is deleted.
+impl From<TenantId> for Uploader {
+    fn from(tenant: TenantId) -> Self {
+        Self { tenant, is_input: false, client_epoch: None }
+    }
+}
+
+impl Uploader {
+    pub fn create_grant(self, epoch: u64) -> Grant {
+        match self.is_input {
+            true => Grant::for_input(self.tenant, epoch),
+            false => Grant::for_upload(self.tenant, epoch),
+        }
+    }
+}
+
+fn is_tree(object: &GrantedObject) -> bool {
+    object.get_location().handle.kind == Kind::Tree
+}
+
+fn convert_error(error: impl std::fmt::Display) -> StoreError {
+    tracing::debug!(%error, "cannot order an upload with removals");
+    StoreError::Unavailable
+}
+
+impl Retention {
+    /// Stores an upload durably. Each entry of a tree must be granted already or be among `objects`.
+    /// If one is deleted meanwhile, the call fails with `UnknownEntry`.
+    pub async fn upload_objects(
+        &self,
+        uploader: impl Into<Uploader>,
+        objects: Vec<(Object, Position)>,
+    ) -> Result<(), StoreError> {
+        let uploader @ Uploader { tenant, .. } = uploader.into();
+        let (trees, blobs): (Vec<_>, Vec<_>) =
+            objects.into_iter().partition(|(object, _)| object.handle().kind == Kind::Tree);
+        if !blobs.is_empty() {
+            let handles: Vec<Handle> = blobs.iter().map(|(blob, _)| blob.handle()).collect();
+            let guard = self.create_upload_guard(uploader, handles.iter().map(|h| h.hash)).await?;
+            let modules = blobs.iter().filter(|(blob, _)| blob.bytes().starts_with(MODULE_HEADER));
+            let modules: Vec<_> =
+                modules.map(|(blob, position)| (blob.handle(), *position)).collect();
+            self.replication
+                .store_granted_objects(&uploader.create_grant(guard.epoch), blobs)
+                .await?;
+            for (module, position) in modules {
+                self.worker.start_precompilation(tenant, module, position);
+            }
+            self.confirm_upload(uploader, guard, &handles).await?;
+        }
+        if trees.is_empty() { Ok(()) } else { self.upload_trees(uploader, trees).await }
+    }
+
+    /// Stores a blob of any size with bounded memory.
+    pub async fn upload_stream(
+        &self,
+        uploader: impl Into<Uploader>,
+        position: Position,
+        expected: impl Into<ExpectedBlob>,
+        body: impl Stream<Item = std::io::Result<Bytes>> + Send,
+    ) -> Result<Handle, StoreError> {
+        let uploader @ Uploader { tenant, .. } = uploader.into();
+        let expected = expected.into();
+        let guard = self.create_upload_guard(uploader, expected.hash).await?;
+        // Without a hash no tombstone can be read yet, so any after `client_epoch` must revoke it.
+        let unchecked_epoch = uploader.client_epoch.filter(|_| expected.hash.is_none());
+        let grant = uploader.create_grant(guard.epoch.min(unchecked_epoch.unwrap_or(u64::MAX)));
+        let mut header = Vec::new();
+        let body = body.inspect_ok(|bytes| {
+            header.extend(bytes.iter().copied().take(MODULE_HEADER.len() - header.len()))
+        });
+        let handle = self.replication.store_stream(&grant, position, expected, body).await?;
+        self.check_client_epoch(uploader, guard, [handle.hash])?;
+        if header == MODULE_HEADER {
+            self.worker.start_precompilation(tenant, handle, position);
+        }
+        self.confirm_upload(uploader, guard, &[handle]).await.map(|()| handle)
+    }
+
+    /// Like [`Self::upload_stream`], for a blob whose bytes the cluster has at `location`.
+    pub async fn upload_stored_blob(
+        &self,
+        uploader: Uploader,
+        location: Location,
+    ) -> Result<Handle, StoreError> {
+        let handle = location.handle;
+        let guard = self.create_upload_guard(uploader, [handle.hash]).await?;
+        let grant = uploader.create_grant(guard.epoch);
+        for result in self.replication.persist_objects(grant, vec![location]).await {
+            result.map_err(convert_error)?;
+        }
+        self.confirm_upload(uploader, guard, &[handle]).await.map(|()| handle)
+    }
+
+    /// A grant or root of an older epoch than a confirmed deletion would not withstand a delayed
+    /// attempt of that deletion, so the epoch is read after a barrier.
+    async fn create_upload_guard(
+        &self,
+        uploader: Uploader,
+        hashes: impl IntoIterator<Item = Hash>,
+    ) -> Result<RemovalGuard, StoreError> {
+        let epoch = self.read_removal_epoch(uploader.tenant).await.map_err(convert_error)?;
+        let guard = RemovalGuard { tenant: uploader.tenant, epoch };
+        self.check_client_epoch(uploader, guard, hashes).map(|()| guard)
+    }
+
+    /// Call it before each grant in the guard's epoch, which only a later removal revokes.
+    fn check_client_epoch(
+        &self,
+        uploader: Uploader,
+        RemovalGuard { tenant, epoch }: RemovalGuard,
+        hashes: impl IntoIterator<Item = Hash>,
+    ) -> Result<(), StoreError> {
+        let Some(client_epoch) = uploader.client_epoch.filter(|e| *e < epoch) else {
+            return Ok(());
+        };
+        for hash in hashes {
+            if self.control.read_tombstone(tenant, hash).map_err(convert_error)? > client_epoch {
+                return Err(StoreError::Removed(hash));
+            }
+        }
+        Ok(())
+    }
+
+    /// Grants those of `blobs` again that a removal may have revoked because it missed their upload.
+    async fn confirm_upload(
+        &self,
+        uploader: Uploader,
+        mut guard: RemovalGuard,
+        blobs: &[Handle],
+    ) -> Result<(), StoreError> {
+        let mut blobs = blobs.to_vec();
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            self.control.wait_for_read_barrier().await.map_err(convert_error)?;
+            let hashes: Vec<Hash> = blobs.iter().map(|blob| blob.hash).collect();
+            let RemovalCheck { announced_hashes, next_guard, .. } =
+                self.check_removals(guard, &hashes).await.map_err(convert_error)?;
+            guard = next_guard;
+            let announced_hashes = Set::from_iter(announced_hashes);
+            blobs.retain(|blob| announced_hashes.contains(&blob.hash));
+            if blobs.is_empty() {
+                return Ok(());
+            }
+            self.check_client_epoch(uploader, guard, blobs.iter().map(|blob| blob.hash))?;
+            let locations =
+                blobs.iter().map(|blob| Location { handle: *blob, holders: NodeList::new() });
+            let grant = uploader.create_grant(guard.epoch);
+            for result in self.replication.persist_objects(grant, locations.collect()).await {
+                result.map_err(convert_error)?;
+            }
+        }
+        Err(StoreError::Unavailable)
+    }
+
+    /// A tree counts as uploaded only once it is in a root, so that no client skips it before.
+    async fn upload_trees(
+        &self,
+        uploader @ Uploader { tenant, .. }: Uploader,
+        trees: Vec<(Object, Position)>,
+    ) -> Result<(), StoreError> {
+        let tree_hashes: Vec<Hash> = trees.iter().map(|(tree, _)| tree.handle().hash).collect();
+        let mut guarded_hashes = tree_hashes.clone();
+        let size_bytes: usize = trees.iter().map(|(tree, _)| tree.bytes().len()).sum();
+        let mut stored_subtrees = Vec::new();
+        self.run_in_place(size_bytes / size_of::<Handle>(), || {
+            let sent_hashes = Set::from_iter(tree_hashes.iter().copied());
+            for (hash, (tree, _)) in tree_hashes.iter().zip(&trees) {
+                let Ok(tree) = Tree::decode(tree.bytes()) else { continue };
+                for entry in tree.entries() {
+                    guarded_hashes.push(entry.handle.hash);
+                    if entry.handle.kind == Kind::Tree && !sent_hashes.contains(&entry.handle.hash)
+                    {
+                        stored_subtrees.push((*hash, entry.clone()));
+                    }
+                }
+            }
+        });
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            let guard @ RemovalGuard { epoch, .. } =
+                self.create_upload_guard(uploader, tree_hashes.iter().copied()).await?;
+            self.replication
+                .store_granted_objects(&Grant::for_root(tenant, epoch), trees.clone())
+                .await?;
+            let mut hashes = self.list_subtree_entries(tenant, &stored_subtrees).await?;
+            hashes.extend(&guarded_hashes);
+            match self.add_tree_roots(uploader, guard, &tree_hashes, &hashes).await {
+                Ok(()) => return Ok(()),
+                Err(JobError::UnknownObjects(_)) => {}
+                Err(error) => return Err(convert_error(error)),
+            }
+        }
+        Err(StoreError::Unavailable)
+    }
+
+    /// The entries to guard below `subtrees`, which are listed with their parents. A subtree that a
+    /// failed upload left is in no root, and counts as unknown if it has lost an entry.
+    async fn list_subtree_entries(
+        &self,
+        tenant: TenantId,
+        subtrees: &[(Hash, TreeEntry)],
+    ) -> Result<Vec<Hash>, StoreError> {
+        let hashes = Vec::from_iter(subtrees.iter().map(|(_, entry)| entry.handle.hash));
+        // Another upload may store the lost entry again between the two checks.
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            match self.list_checked_entries(tenant, &hashes).await {
+                Err(JobError::UnknownObjects(_)) => {}
+                result => return result.map_err(convert_error),
+            }
+            for (tree, TreeEntry { name, handle }) in subtrees {
+                let result = self.list_checked_entries(tenant, &[handle.hash]).await;
+                if matches!(result, Err(JobError::UnknownObjects(_))) {
+                    let (tree, name, entry) = (*tree, name.clone(), *handle);
+                    return Err(StoreError::UnknownEntry { tree, name, entry });
+                }
+            }
+        }
+        Err(StoreError::Unavailable)
+    }
+
+    async fn add_tree_roots(
+        &self,
+        uploader: Uploader,
+        guard: RemovalGuard,
+        trees: &[Hash],
+        guarded_hashes: &[Hash],
+    ) -> Result<(), JobError> {
+        let (tenant, epoch) = (guard.tenant, guard.epoch);
+        for trees in trees.chunks(MAX_ROOT_TREE_COUNT) {
+            let root = TreeRoot { epoch, is_input: uploader.is_input, trees: trees.to_vec() };
+            let command = RetentionCommand::AddTrees(root);
+            self.propose_root(guard, guarded_hashes, vec![Command::Retention(tenant, command)])
+                .await??;
+        }
+        let mut objects = Vec::new();
+        for (hash, result) in
+            trees.iter().zip(self.replication.read_grants(tenant, trees, false).await)
+        {
+            // Another upload may have granted a removed tree again, but this root does not keep it.
+            if self.control.read_tombstone(tenant, *hash)? > epoch {
+                return Err(JobError::UnknownObjects(vec![*hash]));
+            }
+            objects.push(result.map_err(super::create_unavailable_error)?);
+        }
+        let grant = uploader.create_grant(epoch);
+        self.replication
+            .extend_grants(objects, &grant)
+            .await
+            .map_err(super::create_unavailable_error)
+    }
+
+    /// Those of `hashes` that the tenant need not upload. `confirms_all` also confirms their copies.
+    /// The caller skips them, so for an upload they count as uploaded in the current epoch.
+    pub async fn find_uploaded_objects(
+        &self,
+        uploader: impl Into<Uploader>,
+        hashes: &[Hash],
+        confirms_all: bool,
+    ) -> Result<Set<Hash>, JobError> {
+        let uploader @ Uploader { tenant, .. } = uploader.into();
+        let guard = RemovalGuard::new(self, tenant);
+        let state = if uploader.is_input { GrantState::Input } else { GrantState::Uploaded };
+        let finding = self.replication.find_uploaded_objects(tenant, hashes, state, confirms_all);
+        let (mut uploaded_hashes, epoch) =
+            tokio::join!(biased; finding, self.read_removal_epoch(tenant));
+        let epoch = epoch?;
+        if !uploader.is_input && epoch > 0 && !uploaded_hashes.is_empty() {
+            self.renew_uploads(RemovalGuard { tenant, epoch }, &mut uploaded_hashes).await?;
+        }
+        for hash in self.check_removals(guard, hashes).await?.announced_hashes {
+            uploaded_hashes.remove(&hash);
+        }
+        Ok(uploaded_hashes)
+    }
+
+    /// Raises the uploads `hashes` to the guard's epoch, and drops those that it cannot raise. The
+    /// caller must then check the announcements.
+    async fn renew_uploads(
+        &self,
+        guard @ RemovalGuard { tenant, epoch }: RemovalGuard,
+        hashes: &mut Set<Hash>,
+    ) -> Result<(), JobError> {
+        let listed_hashes = Vec::from_iter(hashes.drain());
+        let results = self.replication.read_grants(tenant, &listed_hashes, false).await;
+        let mut objects = Vec::from_iter(results.into_iter().flatten());
+        hashes.extend(objects.iter().map(|object| object.hash));
+        objects.retain(|object| {
+            object.state != GrantState::Uploaded
+                || object.get_grant().get_sending_epoch() < Some(epoch)
+        });
+        if objects.is_empty() {
+            return Ok(());
+        }
+        // The earlier root of a tree keeps its entries until the tree is announced.
+        let trees = Vec::from_iter(objects.iter().filter(|o| is_tree(o)).map(|tree| tree.hash));
+        match self.grant_uploads(guard, objects, &trees).await {
+            Err(JobError::UnknownObjects(_)) => {
+                trees.iter().for_each(|tree| _ = hashes.remove(tree))
+            }
+            result => result?,
+        }
+        Ok(self.control.wait_for_read_barrier().await?)
+    }
+
+    /// Makes uploads of stored `objects`, which were read after `guard` was created. The trees among
+    /// them get a root, unless one of `guarded_hashes` was removed since.
+    async fn grant_uploads(
+        &self,
+        guard @ RemovalGuard { tenant, epoch }: RemovalGuard,
+        objects: Vec<GrantedObject>,
+        guarded_hashes: &[Hash],
+    ) -> Result<(), JobError> {
+        let (trees, blobs): (Vec<_>, Vec<_>) = objects.into_iter().partition(is_tree);
+        let result = self.replication.extend_grants(blobs, &Grant::for_upload(tenant, epoch)).await;
+        result.map_err(super::create_unavailable_error)?;
+        let trees = Vec::from_iter(trees.iter().map(|tree| tree.hash));
+        self.add_tree_roots(tenant.into(), guard, &trees, guarded_hashes).await
+    }
+
+    /// Makes uploads of the entries of the trees among `hashes`, which a deletion is about to take,
+    /// apart from `deleted_hashes`. An entry may be only an input or a result so far.
+    pub(super) async fn upload_entries(
+        &self,
+        tenant: TenantId,
+        hashes: &[Hash],
+        deleted_hashes: &Set<Hash>,
+    ) -> Result<(), JobError> {
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            let guard = RemovalGuard::new(self, tenant);
+            // A tree that no client sent is in no root, and may be incomplete.
+            let mut trees = self.read_granted_objects(tenant, hashes).await?;
+            trees.retain(|object| is_tree(object) && object.state >= GrantState::Input);
+            let mut reached = ReachedObjects::new(tenant);
+            reached.add_hashes(self, &Vec::from_iter(trees.iter().map(|tree| tree.hash))).await?;
+            let locations = Vec::from_iter(trees.iter().map(GrantedObject::get_location));
+            let mut entries = Set::default();
+            for tree in self.replication.fetch_trees(&locations).await.into_iter().flatten() {
+                entries.extend(tree.entries().iter().map(|entry| entry.handle.hash));
+            }
+            let entries = Vec::from_iter(entries.difference(deleted_hashes).copied());
+            let mut objects = self.read_granted_objects(tenant, &entries).await?;
+            objects.retain(|object| object.state != GrantState::Uploaded);
+            if objects.is_empty() {
+                return Ok(());
+            }
+            match self.grant_uploads(guard, objects, &reached.hashes).await {
+                Err(JobError::UnknownObjects(_)) => {}
+                result => return result,
+            }
+        }
+        Err(create_contention_error())
+    }
+
+    /// Like [`Self::locate_or_restore_objects`], but never finds an object whose removal was confirmed.
+    pub async fn locate_current_objects(
+        &self,
+        tenant: TenantId,
+        hashes: &[Hash],
+    ) -> Vec<Result<Location, LocateError>> {
+        let epoch = self.get_closed_epoch(tenant);
+        let locating = self.storage.locate_or_restore_objects(tenant, hashes);
+        match tokio::join!(biased; locating, self.read_removal_epoch(tenant)) {
+            (results, Ok(current_epoch)) if current_epoch == epoch => results,
+            (_, Ok(_)) => self.storage.locate_or_restore_objects(tenant, hashes).await,
+            (_, Err(_)) => vec![Err(LocateError::Unavailable); hashes.len()],
+        }
+    }
+}

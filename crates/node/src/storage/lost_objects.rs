@@ -1,0 +1,157 @@
+//! Tells lost objects from unreachable ones, so that no request waits for what cannot return.
+
+use super::Storage;
+use crate::logging::LogError;
+use crate::types::{AnswerStatus, JobError, list_stored_objects};
+use hashfold_control::{Attachment, EndState, JobEntry};
+use hashfold_model::{Coverage, Graph, Hash, JobId, Set, TenantId};
+use hashfold_replication::LocateError;
+use hashfold_scheduler::LOST_OBJECT_SUFFIX;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+const CHECK_INTERVAL: Duration = Duration::from_secs(5);
+/// A job's packs may have been unreadable for a while.
+const RESTORATION_RETRY_INTERVAL: Duration = Duration::from_secs(3600);
+
+impl Storage {
+    /// Whether all holders of the record of `key` were lost at some time.
+    pub(crate) fn was_record_lost(&self, key: &Hash) -> bool {
+        self.maintenance.find_losses().is_some_and(|losses| losses.was_lost(key.get_prefix()))
+    }
+
+    /// Like [`Self::was_record_lost`], but also true before the repair ends, and while the losses are
+    /// unknown.
+    pub(crate) fn may_have_lost_record(&self, key: &Hash) -> bool {
+        let (losses, position) = (self.maintenance.find_losses(), key.get_prefix());
+        losses.is_none_or(|losses| losses.was_lost(position) || losses.is_newly_lost(position))
+    }
+
+    /// Those of `hashes` that have no copy left, or no record in a segment that was lost. A pack
+    /// may still have them. Silence of a node that could have either proves nothing.
+    pub async fn find_lost_objects(&self, hashes: &[Hash]) -> Set<Hash> {
+        let mut lost_hashes = self.replication.find_lost_objects(hashes).await;
+        let Some(losses) = self.maintenance.find_losses() else { return lost_hashes };
+        let mut candidates = hashes.to_vec();
+        candidates.retain(|hash| {
+            losses.was_lost(hash.get_prefix()) && !losses.is_unreachable(hash.get_prefix())
+        });
+        if !candidates.is_empty() {
+            let results = candidates.iter().zip(self.locate_in_parts(None, &candidates).await);
+            let absent = results.filter(|(_, result)| *result == Err(LocateError::NotFound));
+            lost_hashes.extend(absent.map(|(hash, _)| *hash));
+        }
+        lost_hashes
+    }
+
+    /// One of `hashes`, for which `tenant` has no grant, that may have been stored before a loss
+    /// that the operator has not acknowledged. It does not depend on other tenants' objects.
+    pub async fn find_lost_grant(&self, tenant: TenantId, mut hashes: Vec<Hash>) -> Option<Hash> {
+        hashes.first()?;
+        let losses =
+            self.maintenance.find_losses().filter(|l| l.count_unacknowledged_segments() > 0)?;
+        hashes.retain(|hash| losses.was_lost(hash.get_prefix()));
+        let deleted_hashes = self.replication.find_deleted_objects(tenant, &hashes).await;
+        hashes.into_iter().find(|hash| !deleted_hashes.contains(hash))
+    }
+
+    /// Those of `hashes` that are lost although `job` has tried to restore them. The packs of an
+    /// accepted job decode sooner or later, so it has none.
+    pub(crate) async fn find_unrecoverable_objects(
+        &self,
+        job: JobId,
+        hashes: &[Hash],
+    ) -> Set<Hash> {
+        match self.has_decodable_packs(job) {
+            true => Set::default(),
+            false => self.find_lost_objects(hashes).await,
+        }
+    }
+
+    fn has_decodable_packs(&self, job: JobId) -> bool {
+        matches!(
+            self.control.get_job(job),
+            Err(_) | Ok(Some(JobEntry { end: None, coverage: Some(Coverage::Packs { .. }), .. }))
+        )
+    }
+
+    pub(crate) async fn is_attachment_lost(&self, job: JobId, attachment: &Attachment) -> bool {
+        let Attachment::Stored(handle) = attachment else { return false };
+        !self.has_decodable_packs(job)
+            && (!self.find_lost_objects(&[handle.hash]).await.is_empty()
+                || self.has_vanished(handle.hash).await)
+    }
+
+    /// Whether no node has a record or a copy of a stored object. The disk ledger misses the loss
+    /// of a record that was on substitutes, or in a damaged file.
+    async fn has_vanished(&self, hash: Hash) -> bool {
+        let view = self.get_view();
+        let are_all_reachable = || {
+            let mut members = view.members().iter().filter(|m| m.is_up || !view.is_stable(m.index));
+            members.all(|member| self.is_reachable(&view, member.index))
+        };
+        are_all_reachable()
+            && self.locate_in_parts(None, &[hash]).await == [Err(LocateError::NotFound)]
+            && self.store.find_handle(&hash).is_none()
+            && !self.replication.find_missing_objects(vec![hash]).await.is_empty()
+            && are_all_reachable()
+            && self.replication.is_view_current(&view).await
+    }
+
+    /// Returns if `graph` has a lost input, with which its job can never be accepted.
+    pub(crate) async fn wait_for_lost_input(&self, job: JobId, graph: &Graph) {
+        loop {
+            tokio::time::sleep(CHECK_INTERVAL).await;
+            if self.may_have_lost_replicas() {
+                let hashes: Vec<Hash> = list_stored_objects(graph).map(|(_, hash)| hash).collect();
+                if !self.find_unrecoverable_objects(job, &hashes).await.is_empty() {
+                    return;
+                }
+            }
+        }
+    }
+
+    /// Fails if the job has ended without its acceptance, and a step lacked a lost object.
+    pub(crate) async fn check_lost_inputs(&self, entry: &JobEntry) -> Result<(), JobError> {
+        let has_failed = entry.end.as_ref().is_some_and(|end| end.state == EndState::Failed);
+        if !has_failed || entry.coverage.is_some() {
+            return Ok(());
+        }
+        for answer in self
+            .load_stored_report(entry)
+            .await
+            .log_error("read the report of a job")
+            .unwrap_or_default()
+            .outputs
+        {
+            if let AnswerStatus::Failed(error) = answer.status
+                && error.ends_with(LOST_OBJECT_SUFFIX)
+            {
+                return Err(JobError::Lost(format!("job {} has failed: {error}", entry.id)));
+            }
+        }
+        Ok(())
+    }
+
+    /// Restores the objects that repair reports as missing, before their packs expire.
+    pub(crate) async fn restore_missing_objects(self) {
+        let mut attempt_times = BTreeMap::<Hash, tokio::time::Instant>::new();
+        loop {
+            tokio::time::sleep(CHECK_INTERVAL).await;
+            attempt_times.retain(|_, time| time.elapsed() < RESTORATION_RETRY_INTERVAL);
+            let mut objects = self.replication.list_missing_objects(usize::MAX);
+            objects.retain(|(hash, _)| !attempt_times.contains_key(hash));
+            let hashes: Vec<Hash> = objects.iter().map(|(hash, _)| *hash).collect();
+            // Nodes that are only down usually return, and a request restores what it needs.
+            let lost_hashes = self.replication.find_lost_objects(&hashes).await;
+            let mut hashes_by_tenant = BTreeMap::<TenantId, Vec<Hash>>::new();
+            for (hash, tenants) in objects.into_iter().filter(|(h, _)| lost_hashes.contains(h)) {
+                attempt_times.insert(hash, tokio::time::Instant::now());
+                tenants.iter().for_each(|id| hashes_by_tenant.entry(*id).or_default().push(hash));
+            }
+            for (tenant, hashes) in hashes_by_tenant {
+                self.restore_from_packs(tenant, hashes).await;
+            }
+        }
+    }
+}

@@ -1,0 +1,47 @@
+//! The component that loads what jobs have stored, and restores what is lost.
+
+mod attachments;
+mod downloads;
+mod graph_limits;
+mod job_inputs;
+mod lost_objects;
+mod paid_steps;
+mod queries;
+mod recent_inputs;
+mod restore;
+mod version_1_deletions;
+
+pub(crate) use attachments::Description;
+
+use crate::component::{Component, deref_to_services};
+use crate::maintenance::Maintenance;
+use crate::services::Services;
+use paid_steps::LostClaimCache;
+use parking_lot::Mutex;
+use recent_inputs::RecentInputs;
+
+/// Stores and loads the objects, descriptions and reports of jobs. Restores lost ones from packs.
+pub type Storage = Component<StorageParts>;
+
+pub struct StorageParts {
+    services: Services,
+    pub(crate) maintenance: Maintenance,
+    pub(crate) recent_inputs: Mutex<RecentInputs>,
+    pub(crate) lost_claims: LostClaimCache,
+}
+
+deref_to_services!(StorageParts);
+
+impl Storage {
+    pub(crate) fn start(services: &Services, maintenance: &Maintenance) -> Self {
+        let storage = Self::from(StorageParts {
+            services: services.clone(),
+            maintenance: maintenance.clone(),
+            recent_inputs: Mutex::default(),
+            lost_claims: LostClaimCache::default(),
+        });
+        storage.register(|storage, _, request| storage.store_delegated_attachment(request));
+        services.tasks.spawn(storage.clone().restore_missing_objects());
+        storage
+    }
+}

@@ -1,0 +1,36 @@
+//! Tells other nodes that this node has dropped the holds of their values.
+
+use super::Worker;
+use crate::rpc::{EndRun, ReleaseLoans};
+use crate::services::Release;
+use hashfold_model::NodeIndex;
+use hashfold_scheduler::{Loan, RunId};
+use std::{collections::BTreeMap, time::Duration};
+use tokio::sync::mpsc;
+
+/// Nothing waits for a release, so releases are collected for this long.
+const RELEASE_DELAY: Duration = Duration::from_millis(25);
+
+impl Worker {
+    pub(super) async fn send_releases(self, mut receiver: mpsc::UnboundedReceiver<Release>) {
+        let mut releases = Vec::new();
+        while receiver.recv_many(&mut releases, usize::MAX).await > 0 {
+            let mut messages: BTreeMap<NodeIndex, Vec<(RunId, u64)>> = BTreeMap::new();
+            for release in releases.drain(..) {
+                match release {
+                    Release::Loan(run, Loan { lender, id }) => {
+                        messages.entry(lender).or_default().push((run, id));
+                    }
+                    Release::Run(run, workers) => {
+                        self.coordinator.remove_run(run);
+                        self.transport.multicast(&workers, EndRun(run));
+                    }
+                }
+            }
+            for (lender, loans) in messages {
+                self.transport.send(lender, ReleaseLoans(loans));
+            }
+            tokio::time::sleep(RELEASE_DELAY).await;
+        }
+    }
+}
