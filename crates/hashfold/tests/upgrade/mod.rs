@@ -41,7 +41,12 @@ macro_rules! declare_release_tests {
     )*};
 }
 
-declare_release_tests!(release_e766293: "e766293", release_437c4ec: "437c4ec", release_a405c0b: "a405c0b");
+declare_release_tests!(
+    release_e766293: "e766293",
+    release_437c4ec: "437c4ec",
+    release_a405c0b: "a405c0b",
+    release_c489607: "c489607"
+);
 
 /// The contents of `expected.json`. A token's name is `None` for the operator.
 #[derive(Deserialize)]
