@@ -22,6 +22,7 @@ mod hit_cache;
 mod join;
 mod log_file;
 mod lookup;
+mod migrations;
 mod options;
 mod record;
 mod relocation;

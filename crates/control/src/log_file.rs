@@ -5,7 +5,8 @@
 
 use crate::ControlError;
 use crate::consensus::{LogUpdate, LogWrite, SavedState};
-use crate::state::{State, StateV1, StateV2, StateV3};
+use crate::migrations::{StateV1, StateV2, StateV3, StateV4};
+use crate::state::State;
 use bytes::Bytes;
 use hashfold_model::{DiskId, NodeIndex, wire};
 use hashfold_store::{Disk, Log};
@@ -15,7 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 const LOG_NAME: &str = "control-log";
-const FORMAT_VERSION: u8 = 4;
+const FORMAT_VERSION: u8 = 5;
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Serialize, Deserialize)]
@@ -51,6 +52,7 @@ fn decode_record(bytes: &[u8]) -> Result<LogRecord, wire::DecodeError> {
         Some((1, body)) => convert_record::<StateV1>(body),
         Some((2, body)) => convert_record::<StateV2>(body),
         Some((3, body)) => convert_record::<StateV3>(body),
+        Some((4, body)) => convert_record::<StateV4>(body),
         _ => wire::decode_versioned(FORMAT_VERSION, bytes),
     }
 }

@@ -17,6 +17,10 @@ pub struct Stability {
 }
 
 impl Stability {
+    pub fn new(changed_nodes: BTreeSet<NodeIndex>, lost_nodes: BTreeSet<NodeIndex>) -> Self {
+        Self { changed_nodes, lost_nodes }
+    }
+
     /// For members with an unknown history. `removed_nodes` are all former members.
     pub fn create_unconfirmed(
         members: &[Member],

@@ -20,21 +20,15 @@ mod reviews;
 mod stability;
 mod statements;
 mod tenants;
-mod version_1;
-mod version_2;
-mod version_3;
 
 pub use disk_ledger::{DiskLedger, HolderDisk, LedgerUpdate};
 pub use drains::{DrainState, MembershipCommand};
-pub use history::HistoryPoint;
+pub use history::{History, HistoryPoint};
 pub use membership::{Configuration, MemberState, Membership};
 pub use publications::Faults;
 pub use refunds::{ProvisionalPayment, ProvisionalQueue, Refund};
 pub use reviews::{Doubts, NO_NODE, ReviewCommand};
 pub use statements::{Payment, Settlement, StatementState, Verification};
-pub use version_1::StateV1;
-pub use version_2::StateV2;
-pub use version_3::StateV3;
 
 use crate::entry::{Applicant, Entry, Payload, Position, flatten_command};
 use crate::record::{Records, Value};
@@ -72,7 +66,7 @@ pub struct State {
     /// Kept after a removal, so that no generation repeats at an index.
     pub drains: Arc<BTreeMap<NodeIndex, DrainState>>,
     pub protection_counts: Arc<BTreeMap<TenantId, u64>>,
-    pub history: Arc<history::History>,
+    pub history: Arc<History>,
     /// For an index with several incarnations: a run that knew at least this many suspects began
     /// after its current machine joined. Entries before format 5 add no index.
     pub machine_suspect_counts: Arc<BTreeMap<NodeIndex, u32>>,

@@ -25,6 +25,15 @@ pub struct Faults {
 }
 
 impl Faults {
+    /// Has no suspects, and no review has begun.
+    pub(crate) fn from_entries(
+        entries: Vec<Fault>,
+        indexes: BTreeMap<Hash, usize>,
+        log_index: u64,
+    ) -> Self {
+        Self { entries, indexes, log_index, ..Self::default() }
+    }
+
     /// The number of faulted keys, related keys included, and of suspects.
     pub fn count(&self) -> u64 {
         (self.indexes.len() + self.suspects.len()) as u64

@@ -19,7 +19,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 /// Raise it when the framing or the encoding of any `Rpc` changes.
-pub const PROTOCOL_VERSION: u8 = 7;
+pub const PROTOCOL_VERSION: u8 = 8;
 const MAGIC: &[u8; 8] = b"hashfold";
 const LANES: [Lane; 3] = [Lane::Urgent, Lane::Small, Lane::Bulk];
 const TLS_BUFFER_BYTES: usize = 256 << 10;

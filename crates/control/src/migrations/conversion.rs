@@ -1,0 +1,140 @@
+//! Converts the frozen layouts to today's state. A field that a version lacks has its default.
+
+use super::layouts::*;
+use crate::state::{DrainState, Faults, MemberState, Membership, ProvisionalQueue, State};
+use crate::{JobEntry, Tenant};
+use hashfold_model::Stability;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+fn convert_values<K: Ord, V, W: From<V>>(map: BTreeMap<K, V>) -> BTreeMap<K, W> {
+    map.into_iter().map(|(key, value)| (key, value.into())).collect()
+}
+
+impl From<StatePrefix> for State {
+    fn from(old: StatePrefix) -> Self {
+        let jobs = old.unfinished_jobs.into_iter().map(|(id, job)| (id, Arc::new(job.into())));
+        let tenants = old.tenants.into_iter().map(|tenant| Arc::new(tenant.into()));
+        Self {
+            cluster_id: old.cluster_id,
+            position: old.position,
+            table_index: old.table_index,
+            membership: Arc::new(old.membership.into()),
+            unfinished_jobs: Arc::new(jobs.collect()),
+            tenants: Arc::new(tenants.collect()),
+            tokens: Arc::new(old.tokens),
+            ..Self::default()
+        }
+    }
+}
+
+impl From<StateV1> for State {
+    fn from(old: StateV1) -> Self {
+        let FaultsV1 { entries, indexes, log_index } = old.faults;
+        Self {
+            faults: Arc::new(Faults::from_entries(entries, indexes, log_index)),
+            pack_horizon_ms: old.pack_horizon_ms,
+            ..old.prefix.into()
+        }
+    }
+}
+
+impl From<StateV2> for State {
+    fn from(old: StateV2) -> Self {
+        Self {
+            faults: Arc::new(old.faults),
+            pack_horizon_ms: old.pack_horizon_ms,
+            sampled_jobs: Arc::new(old.sampled_jobs),
+            retention: Arc::new(old.retention),
+            settlement_count: old.settlement_count,
+            placement_log_index: old.placement_log_index,
+            provisional_queues: Arc::new(convert_values(old.provisional_queues)),
+            ..old.prefix.into()
+        }
+    }
+}
+
+impl From<StateV3> for State {
+    fn from(old: StateV3) -> Self {
+        Self {
+            stability: old.stability.map(|stability| Arc::new(stability.into())),
+            drains: Arc::new(convert_values(old.drains)),
+            protection_counts: Arc::new(old.protection_counts),
+            ..old.version_2.into()
+        }
+    }
+}
+
+impl From<StateV4> for State {
+    fn from(old: StateV4) -> Self {
+        Self {
+            history: Arc::new(old.history),
+            machine_suspect_counts: Arc::new(old.machine_suspect_counts),
+            ..old.version_3.into()
+        }
+    }
+}
+
+impl From<MembershipV1> for Membership {
+    fn from(MembershipV1 { version, members, removed, transition }: MembershipV1) -> Self {
+        Self { version, members: convert_values(members), removed, transition }
+    }
+}
+
+impl From<MemberStateV1> for MemberState {
+    fn from(old: MemberStateV1) -> Self {
+        Self {
+            incarnation: old.incarnation,
+            disk_nonce: old.disk_nonce,
+            voting_incarnation: old.voting_incarnation,
+            descriptor: old.descriptor,
+            is_up: old.is_up,
+            is_suspect: old.is_suspect,
+            is_draining: old.is_draining,
+            is_drained: old.is_drained,
+            is_leaving: old.is_leaving,
+        }
+    }
+}
+
+impl From<JobEntryV1> for JobEntry {
+    fn from(old: JobEntryV1) -> Self {
+        Self {
+            id: old.id,
+            spec: old.spec,
+            coordinator: old.coordinator,
+            epoch: old.epoch,
+            coverage: old.coverage,
+            is_cancel_requested: old.is_cancel_requested,
+            end: old.end,
+            is_price_provisional: false,
+        }
+    }
+}
+
+impl From<TenantV1> for Tenant {
+    fn from(old: TenantV1) -> Self {
+        let TenantV1 { id, name, quotas, job_count, totals, deletion_epoch, pending_deletion } =
+            old;
+        Self { id, name, quotas, job_count, totals, deletion_epoch, pending_deletion }
+    }
+}
+
+impl From<ProvisionalQueueV2> for ProvisionalQueue {
+    fn from(old: ProvisionalQueueV2) -> Self {
+        let ProvisionalQueueV2 { inconclusive_log_index, added_count, verified_count } = old;
+        Self { inconclusive_log_index, added_count, verified_count }
+    }
+}
+
+impl From<StabilityV3> for Stability {
+    fn from(old: StabilityV3) -> Self {
+        Self::new(old.changed_nodes, old.lost_nodes)
+    }
+}
+
+impl From<DrainStateV3> for DrainState {
+    fn from(DrainStateV3 { generation, is_marked, has_handed_off }: DrainStateV3) -> Self {
+        Self { generation, is_marked, has_handed_off }
+    }
+}

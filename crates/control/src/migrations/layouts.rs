@@ -1,0 +1,129 @@
+//! The frozen layouts of checkpoints 1 to 4.
+//!
+//! Postcard concatenates fields, so a version that only appends fields embeds its predecessor.
+//! Golden bytes pin the layouts of the imported types. Copy such a type here before changing it.
+
+use crate::entry::{Position, Transition};
+use crate::state::retention::Retention;
+use crate::state::{Faults, History};
+use crate::{Coverage, Fault, JobEnd, JobSpec, JobTotals, NodeDescriptor, Quotas, Token};
+use bytes::Bytes;
+use hashfold_model::{Hash, JobId, NodeIndex, TenantId};
+use serde::Deserialize;
+use std::collections::{BTreeMap, BTreeSet};
+
+#[derive(Deserialize)]
+pub struct StateV1 {
+    pub(super) prefix: StatePrefix,
+    pub(super) faults: FaultsV1,
+    pub(super) pack_horizon_ms: u64,
+}
+
+#[derive(Deserialize)]
+pub struct StateV2 {
+    pub(super) prefix: StatePrefix,
+    pub(super) faults: Faults,
+    pub(super) pack_horizon_ms: u64,
+    pub(super) sampled_jobs: BTreeSet<JobId>,
+    pub(super) retention: Retention,
+    pub(super) settlement_count: u64,
+    pub(super) placement_log_index: u64,
+    pub(super) provisional_queues: BTreeMap<TenantId, ProvisionalQueueV2>,
+}
+
+#[derive(Deserialize)]
+pub struct StateV3 {
+    pub(super) version_2: StateV2,
+    pub(super) stability: Option<StabilityV3>,
+    pub(super) drains: BTreeMap<NodeIndex, DrainStateV3>,
+    pub(super) protection_counts: BTreeMap<TenantId, u64>,
+}
+
+#[derive(Deserialize)]
+pub struct StateV4 {
+    pub(super) version_3: StateV3,
+    pub(super) history: History,
+    pub(super) machine_suspect_counts: BTreeMap<NodeIndex, u32>,
+}
+
+/// The first fields of every version.
+#[derive(Deserialize)]
+pub struct StatePrefix {
+    pub cluster_id: u64,
+    pub position: Position,
+    pub table_index: u64,
+    pub membership: MembershipV1,
+    pub unfinished_jobs: BTreeMap<JobId, JobEntryV1>,
+    pub tenants: Vec<TenantV1>,
+    pub tokens: BTreeMap<Hash, Token>,
+}
+
+#[derive(Deserialize)]
+pub struct MembershipV1 {
+    pub version: u64,
+    pub members: BTreeMap<NodeIndex, MemberStateV1>,
+    pub removed: BTreeMap<NodeIndex, (u32, u64)>,
+    pub transition: Option<Transition>,
+}
+
+#[derive(Deserialize)]
+pub struct MemberStateV1 {
+    pub incarnation: u32,
+    pub disk_nonce: u64,
+    pub voting_incarnation: Option<u32>,
+    pub descriptor: NodeDescriptor,
+    pub is_up: bool,
+    pub is_suspect: bool,
+    pub is_draining: bool,
+    pub is_drained: bool,
+    pub is_leaving: bool,
+}
+
+#[derive(Deserialize)]
+pub struct JobEntryV1 {
+    pub id: JobId,
+    pub spec: JobSpec,
+    pub coordinator: NodeIndex,
+    pub epoch: u32,
+    pub coverage: Option<Coverage>,
+    pub is_cancel_requested: bool,
+    pub end: Option<JobEnd>,
+}
+
+#[derive(Deserialize)]
+pub struct TenantV1 {
+    pub id: TenantId,
+    pub name: String,
+    pub quotas: Quotas,
+    pub job_count: u64,
+    pub totals: JobTotals,
+    pub deletion_epoch: u64,
+    pub pending_deletion: Option<Bytes>,
+}
+
+#[derive(Deserialize)]
+pub struct FaultsV1 {
+    pub entries: Vec<Fault>,
+    pub indexes: BTreeMap<Hash, usize>,
+    pub log_index: u64,
+}
+
+#[derive(Deserialize)]
+pub struct ProvisionalQueueV2 {
+    pub inconclusive_log_index: u64,
+    pub added_count: u64,
+    pub verified_count: u64,
+}
+
+#[derive(Deserialize)]
+pub struct StabilityV3 {
+    pub changed_nodes: BTreeSet<NodeIndex>,
+    pub lost_nodes: BTreeSet<NodeIndex>,
+}
+
+#[derive(Deserialize)]
+pub struct DrainStateV3 {
+    pub generation: u64,
+    pub is_marked: bool,
+    pub has_handed_off: bool,
+}

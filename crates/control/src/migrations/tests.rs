@@ -1,0 +1,139 @@
+//! Decodes golden bytes that the types of commit `c489607` encoded. Never regenerate them.
+
+use super::*;
+use crate::entry::{Position, Transition};
+use crate::record::{Record, Value};
+use crate::state::State;
+use crate::*;
+use hashfold_model::{Evidence, Failure, Handle, Hash, JobId, Kind, Outcome, TenantId, wire};
+use serde::de::DeserializeOwned;
+
+const JOB: JobId = JobId([21; 16]);
+const TENANT: TenantId = TenantId(0);
+const TOTALS: JobTotals = JobTotals {
+    step_count: 31,
+    execution_count: 32,
+    memo_hit_count: 33,
+    transferred_bytes: 34,
+    price: 35,
+};
+
+fn decode_state<S: DeserializeOwned + Into<State>>(bytes: &[u8]) -> State {
+    wire::decode::<S>(bytes).unwrap().into()
+}
+
+/// The checkpoints of `first_version` and later.
+fn decode_states(first_version: usize) -> impl Iterator<Item = State> {
+    let states = [
+        decode_state::<StateV1>(include_bytes!("golden/checkpoint-1.bin")),
+        decode_state::<StateV2>(include_bytes!("golden/checkpoint-2.bin")),
+        decode_state::<StateV3>(include_bytes!("golden/checkpoint-3.bin")),
+        decode_state::<StateV4>(include_bytes!("golden/checkpoint-4.bin")),
+    ];
+    states.into_iter().skip(first_version - 1)
+}
+
+fn check_job(job: &JobEntry) {
+    assert_eq!((job.id, job.coordinator, job.epoch, job.is_cancel_requested), (JOB, 23, 24, true));
+    assert_eq!(job.spec.description, Attachment::Inline("description".into()));
+    assert_eq!((&job.spec.options[..], job.spec.submitted_at_ms), (&b"options"[..], 22));
+    let (holders, manifest) = (vec![(25, 26)], "manifest".into());
+    let coverage = Coverage::Packs { holders, required_count: 27, renewed_at_ms: 28, manifest };
+    assert_eq!(job.coverage, Some(coverage));
+    let report = Attachment::Stored(Handle { kind: Kind::Blob, size: 29, hash: Hash([1; 32]) });
+    let end = JobEnd { state: EndState::Failed, totals: TOTALS, report, finished_at_ms: 30 };
+    assert_eq!(job.end, Some(end));
+}
+
+#[test]
+fn every_checkpoint_keeps_its_members() {
+    for state in decode_states(1) {
+        assert_eq!((state.cluster_id, state.table_index), (1, 4));
+        assert_eq!(state.position, Position { term: 2, index: 300 });
+        let membership = &state.membership;
+        assert_eq!((membership.version, membership.removed[&11]), (5, (12, 13)));
+        let transition = Transition { promoted: vec![6], removed: vec![14] };
+        assert_eq!(membership.transition, Some(transition));
+        let member = &membership.members[&6];
+        assert_eq!((member.incarnation, member.disk_nonce), (8, 9));
+        assert_eq!(member.voting_incarnation, Some(7));
+        let NodeDescriptor { address, endpoint, slot_count, failure_domain } = &member.descriptor;
+        assert_eq!([address, endpoint, failure_domain], ["address", "endpoint", "domain"]);
+        assert_eq!(*slot_count, 10);
+        // Each of the five members has one flag.
+        assert_eq!(membership.members.len(), 5);
+        for (offset, m) in membership.members.values().enumerate() {
+            let flags = [m.is_up, m.is_suspect, m.is_draining, m.is_drained, m.is_leaving];
+            assert_eq!(flags, std::array::from_fn(|index| index == offset));
+        }
+    }
+}
+
+#[test]
+fn every_checkpoint_keeps_its_jobs_tenants_and_faults() {
+    for state in decode_states(1) {
+        check_job(&state.unfinished_jobs[&JOB]);
+        let tenant = &state.tenants[0];
+        assert_eq!((&tenant.name[..], tenant.job_count, tenant.totals), ("tenant", 39, TOTALS));
+        assert_eq!(tenant.quotas.storage_bytes, Some(36));
+        assert_eq!(tenant.quotas.unfinished_job_count, Some(37));
+        assert_eq!(tenant.quotas.queued_step_count, Some(38));
+        assert_eq!((tenant.deletion_epoch, &tenant.pending_deletion), (40, &Some("items".into())));
+        let token = &state.tokens[&Hash([2; 32])];
+        assert_eq!(token.principal, Principal { tenant: TENANT, role: Role::Auditor });
+        assert_eq!((token.created_at_ms, token.is_revoked), (41, true));
+        let fault = Fault {
+            key: Hash([3; 32]),
+            related_keys: vec![Hash([4; 32])],
+            evidence: vec![Evidence { outcome: Outcome::Failure(Failure::Exit(42)), node: 43 }],
+            engines: vec!["engine".into()],
+            tenants: vec![TENANT],
+        };
+        assert_eq!(state.faults.find(&Hash([4; 32])), Some(&fault));
+        assert_eq!((state.faults.log_index, state.pack_horizon_ms), (44, 45));
+    }
+}
+
+#[test]
+fn checkpoints_from_version_2_keep_reviews_retention_and_settlements() {
+    for state in decode_states(2) {
+        assert_eq!(state.faults.suspects(), [(46, 47)]);
+        assert_eq!(state.faults.get_doubts(), Doubts { key_count: 1, suspect_count: 1 });
+        assert!(state.faults.needs_review() && state.sampled_jobs.contains(&JOB));
+        assert_eq!((state.retention.has_only_rooted_trees, state.retention.clock_ms), (true, 48));
+        let retention = &state.retention.tenants[&TENANT];
+        assert_eq!((retention.open_removal, retention.tree_root_count), (Some(49), 50));
+        assert_eq!(retention.indexed_roots, RootSet::from_counts(2, 3));
+        assert_eq!((retention.has_migrated, &retention.deadlines[&51][..]), (true, &[JOB][..]));
+        assert_eq!((state.settlement_count, state.placement_log_index), (52, 53));
+        let queue = &state.provisional_queues[&TENANT];
+        assert_eq!((queue.added_count, queue.verified_count), (56, 55));
+        assert_eq!(queue.inconclusive_log_index, 54);
+    }
+}
+
+#[test]
+fn checkpoints_from_version_3_keep_unconfirmed_changes_and_drains() {
+    for state in decode_states(3) {
+        let stability = state.stability.unwrap();
+        assert_eq!([6, 7].map(|node| stability.is_stable(node)), [false, true]);
+        assert_eq!([6, 7].map(|node| stability.has_lost_disk(node)), [false, true]);
+        let drain = DrainState { generation: 57, is_marked: true, has_handed_off: false };
+        assert_eq!((state.drains[&8], state.protection_counts[&TENANT]), (drain, 58));
+    }
+}
+
+#[test]
+fn checkpoint_4_keeps_its_history_and_machines() {
+    let state = decode_states(4).next().unwrap();
+    let point = (300_u64, Some((2_u64, 59_u64, Some(60_u32))));
+    assert_eq!(wire::encode(&state.get_history_point()), wire::encode(&point));
+    assert_eq!(state.machine_suspect_counts[&6], 61);
+}
+
+#[test]
+fn table_keeps_its_finished_jobs() {
+    let record = Record::decode(include_bytes!("golden/finished-job.bin")).unwrap();
+    let Value::FinishedJob(job) = record.value else { panic!("expected a job: {record:?}") };
+    check_job(&job);
+}
