@@ -2,7 +2,7 @@
 
 use crate::FoundingPermit;
 use crate::suspension::read_suspended_time;
-use hashfold_model::{Hash, NodeIndex};
+use hashfold_model::{Hash, NodeIndex, ScaleOptions};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use std::time::Duration;
@@ -66,8 +66,7 @@ pub struct Tuning {
     pub lease_duration: Duration,
     /// Log bytes between checkpoints. Up to twice as much is kept in memory.
     pub checkpoint_interval_bytes: u64,
-    /// A larger cluster relays broadcasts, and sends read barriers to the leader.
-    pub max_direct_member_count: usize,
+    pub scale: ScaleOptions,
 }
 
 impl Default for Tuning {
@@ -76,7 +75,7 @@ impl Default for Tuning {
             timeout_factor: 1.0,
             lease_duration: Duration::from_secs(8),
             checkpoint_interval_bytes: 16 << 20,
-            max_direct_member_count: 24,
+            scale: ScaleOptions::default(),
         }
     }
 }

@@ -167,7 +167,7 @@ impl<'a> Survey<'a> {
         tuning: &Tuning,
     ) -> BTreeSet<NodeIndex> {
         // In a larger cluster, too few peers learn of a restart to expose every old copy.
-        let is_conclusive = membership.members.len() <= tuning.max_direct_member_count;
+        let is_conclusive = membership.members.len() <= tuning.scale.max_direct_member_count;
         let nodes = membership.members.keys().copied();
         nodes.filter(|node| !is_conclusive || !self.current_nodes.contains(node)).collect()
     }

@@ -12,14 +12,13 @@ use crate::arguments::GlobalOptions;
 use crate::connection::connect;
 use crate::founding_permit::PermitFile;
 use crate::node_command::{
-    DEVELOPMENT_NOTICE, MAX_SLOT_COUNT, MIN_PRODUCTION_NODE_COUNT, create_private_directory,
-    raise_file_limit,
+    DEVELOPMENT_NOTICE, MAX_SLOT_COUNT, create_private_directory, raise_file_limit,
 };
 use anyhow::{Context, Result, ensure};
 use clap::{Subcommand, value_parser};
 use hashfold_client::{ClusterDirectory, CredentialsDirectory};
 use hashfold_control::FoundingPermit;
-use hashfold_model::NodeIndex;
+use hashfold_model::{MIN_PRODUCTION_NODE_COUNT, NodeIndex};
 use launch::{Launch, discard_node, has_store, lock_directory};
 use std::path::{Path, PathBuf};
 use std::time::Duration;

@@ -21,7 +21,7 @@ use configuration::{Compiler, Configuration, LogFormat, format_address};
 use hashfold_audit::Signer;
 use hashfold_client::CredentialsDirectory;
 use hashfold_control::{Bootstrap, ControlOptions, NodeDescriptor, hash_token};
-use hashfold_model::Engine;
+use hashfold_model::{Engine, MIN_PRODUCTION_NODE_COUNT};
 use hashfold_node::{Node, NodeOptions, PlacementPolicy};
 use hashfold_sandbox::{
     Backend, CompilerProcess, NanCanonicalization, Sandbox, SandboxOptions, SpillOptions,
@@ -40,8 +40,6 @@ use std::time::{Duration, UNIX_EPOCH};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::{filter::Targets, layer::SubscriberExt, util::SubscriberInitExt};
 
-/// P1 and P4 together need five nodes.
-pub const MIN_PRODUCTION_NODE_COUNT: usize = 5;
 pub const DEVELOPMENT_NOTICE: &str = "a cluster of fewer than 5 nodes is for development: \
     it does not stay available and durable through two failures";
 const MIN_SPILLED_RESULT_BYTES: u64 = 64 << 20;

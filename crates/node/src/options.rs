@@ -1,6 +1,7 @@
 //! A node's configuration.
 
 use hashfold_control::ControlOptions;
+use hashfold_model::ScaleOptions;
 use hashfold_replication::ReplicationOptions;
 use hashfold_scheduler::PlacementPolicy;
 use std::time::Duration;
@@ -37,11 +38,6 @@ pub struct NodeOptions {
     /// The number of thunks that one node may evaluate at run time for a job.
     pub thunk_limit: u64,
     pub placement: PlacementPolicy,
-    /// A coordinator lets a neighbor write a batch of this many records. That saves its own time, and
-    /// adds a hop.
-    pub min_delegated_record_count: usize,
-    /// A worker lets its group's owner write a small batch that would contact more nodes than this.
-    pub max_record_peer_count: usize,
     /// The coordinator of a job with this many steps keeps it in memory, as a base for the next one.
     pub min_base_step_count: usize,
     pub execution_stack_bytes: usize,
@@ -75,13 +71,15 @@ impl NodeOptions {
             relocation_threshold_bytes: 1 << 20,
             check_rate: 0.01,
             placement: PlacementPolicy::Planned,
-            min_delegated_record_count: 256,
-            max_record_peer_count: 24,
             min_base_step_count: hashfold_model::MIN_BASE_STEP_COUNT,
             execution_stack_bytes: 64 << 20,
             sweep_interval: Duration::from_secs(3600),
             clock_origin_ms: 0,
         }
+    }
+
+    pub(crate) fn scale(&self) -> &ScaleOptions {
+        &self.control.tuning.scale
     }
 
     /// While long steps run, tenants execute beside each other on this many threads.

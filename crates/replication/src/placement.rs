@@ -6,15 +6,14 @@
 use crate::slow_nodes::WriteLatencies;
 pub use hashfold_model::SEARCH_WIDTH;
 use hashfold_model::{
-    ClusterView, Map, Member, MemberRole, NodeIndex, NodeList, Position, REPLICA_COUNT,
+    ClusterView, MIN_PRODUCTION_NODE_COUNT, Map, Member, MemberRole, NodeIndex, NodeList, Position,
+    REPLICA_COUNT,
 };
 use hashfold_transport::Transport;
 use smallvec::SmallVec;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::time::Instant;
 
-/// A smaller cluster is for development, and acknowledges with the nodes that are live.
-const MIN_PRODUCTION_MEMBER_COUNT: usize = 5;
 /// A view that was replaced sooner matters only if this node has data. A starting cluster has none.
 const MIN_VIEW_LIFETIME: Duration = Duration::from_secs(5);
 /// How long the holders of a replaced view are still consulted.
@@ -166,7 +165,7 @@ pub fn has_voted(member: &Member) -> bool {
 }
 
 pub fn is_development_cluster(view: &ClusterView) -> bool {
-    view.members().len() < MIN_PRODUCTION_MEMBER_COUNT
+    view.members().len() < MIN_PRODUCTION_NODE_COUNT
 }
 
 /// Whether a search leaves out some members, so that confined writes cannot use all of them.

@@ -8,7 +8,7 @@ use crate::scenario::Scenario;
 use hashfold_control::{
     Bootstrap, ControlOptions, MemoryPermit, NodeDescriptor, Tuning, hash_token,
 };
-use hashfold_model::NodeIndex;
+use hashfold_model::{NodeIndex, ScaleOptions};
 use hashfold_node::{Node, NodeOptions};
 use hashfold_store::SimulatedDisk;
 use hashfold_transport::Tasks;
@@ -36,7 +36,7 @@ pub struct Settings {
     memory_cache_bytes: u64,
     disk_cache_bytes: u64,
     checkpoint_interval_bytes: u64,
-    max_direct_member_count: usize,
+    scale: ScaleOptions,
     check_rate: f64,
     failure_domain_count: u32,
     pub repair_grace_period: Duration,
@@ -70,8 +70,24 @@ struct Machine {
     process: Option<Node>,
 }
 
+/// Lowers each threshold below the size of the cluster in a third of the runs.
+fn draw_scale_options(seed: u64) -> ScaleOptions {
+    let (mut scale, mut random) = (ScaleOptions::default(), Random::new(seed));
+    for (threshold, low_value) in [
+        (&mut scale.max_polling_voter_count, 3),
+        (&mut scale.max_leaderless_voter_count, 3),
+        (&mut scale.max_node_count_without_grid, 3),
+        (&mut scale.max_node_count_with_open_connections, 3),
+        (&mut scale.near_peer_count, 1),
+        (&mut scale.dedicated_coordinator_worker_count, 3),
+    ] {
+        *threshold = random.choose_value([low_value, *threshold, *threshold]);
+    }
+    scale
+}
+
 impl Settings {
-    fn draw(options: &Options, random: &mut Random) -> Self {
+    fn draw(options: &Options, scale_seed: u64, random: &mut Random) -> Self {
         let founder_count = random.choose_value([5, 5, 5, 6, 7, 7, 7, 9]);
         let scripted_count = options.scenario.and_then(Scenario::find_founder_count);
         let founder_count = options.node_count.or(scripted_count).unwrap_or(founder_count);
@@ -97,7 +113,10 @@ impl Settings {
                 32 << 10,
                 tuning.checkpoint_interval_bytes,
             ]),
-            max_direct_member_count: random.choose_value([3, 24, tuning.max_direct_member_count]),
+            scale: ScaleOptions {
+                max_direct_member_count: random.choose_value([3, 24, 24]),
+                ..draw_scale_options(scale_seed)
+            },
             check_rate: random.choose_value([0.0, 0.01, 0.5]),
             failure_domain_count: random.choose_value([0, 0, 2, 3]),
             repair_grace_period: Duration::from_secs(random.choose_value([1, 5, 60])),
@@ -108,8 +127,9 @@ impl Settings {
 
 impl Cluster {
     pub fn new(options: &Options, checker: Checker, mut random: Random) -> Self {
-        let network = SimulatedNetwork::new(random.draw_seed());
-        let settings = Settings::draw(options, &mut random);
+        let seed = random.draw_seed();
+        let network = SimulatedNetwork::new(seed);
+        let settings = Settings::draw(options, seed, &mut random);
         Self {
             peers: Mutex::new((0..settings.seed_count).collect()),
             network,
@@ -186,7 +206,12 @@ impl Cluster {
             self.founding_permit.clone(),
         );
         control.tuning.checkpoint_interval_bytes = settings.checkpoint_interval_bytes;
-        control.tuning.max_direct_member_count = settings.max_direct_member_count;
+        control.tuning.scale = ScaleOptions {
+            // Not drawn, so that every seed keeps its other settings.
+            min_delegated_record_count: if index.is_multiple_of(2) { 0 } else { 256 },
+            max_record_peer_count: if index.is_multiple_of(3) { 24 } else { 3 },
+            ..settings.scale
+        };
         let elapsed_ms = self.started_at.elapsed().as_millis() as u64;
         let mut options = NodeOptions {
             memory_cache_bytes: settings.memory_cache_bytes,
@@ -197,9 +222,6 @@ impl Cluster {
             check_rate: settings.check_rate,
             // Shorter than many pauses and partitions, so that sweeps race with unfinished writes.
             sweep_interval: Duration::from_millis(random.choose_value([300, 2000, 10_000])),
-            // Not drawn, so that every seed keeps its other settings.
-            min_delegated_record_count: if index.is_multiple_of(2) { 0 } else { 256 },
-            max_record_peer_count: if index.is_multiple_of(3) { 24 } else { 3 },
             min_base_step_count: 0,
             clock_origin_ms: CLOCK_ORIGIN_MS
                 + elapsed_ms

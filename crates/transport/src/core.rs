@@ -20,7 +20,7 @@ use crate::{CallError, Lane, Tasks};
 use bytes::Bytes;
 use detours::DetourBudget;
 use futures::FutureExt;
-use hashfold_model::{Map, NodeIndex, NodeList, Set};
+use hashfold_model::{Map, NodeIndex, NodeList, ScaleOptions, Set};
 use parking_lot::Mutex;
 use relaying::{Burst, RelayedRequest};
 use std::collections::{BTreeMap, BTreeSet};
@@ -178,6 +178,10 @@ impl Core {
 
     pub fn list_grid_neighbors(&self) -> Vec<NodeIndex> {
         self.state.lock().grid.list_neighbors(self.local_index)
+    }
+
+    pub fn set_scale_options(&self, scale: ScaleOptions) {
+        self.state.lock().grid.scale = scale;
     }
 
     pub fn get_silence_timeout(&self) -> Duration {

@@ -4,21 +4,19 @@
 //! and column, about 2 sqrt(N) peers, so more messages share each packet. A relay forwards
 //! directly, so nodes need not agree on the grid and no route can loop.
 
-use hashfold_model::{Map, NodeIndex, Set};
+use hashfold_model::{Map, NodeIndex, ScaleOptions, Set};
 use std::time::Duration;
 use tokio::time::Instant;
 
-const MAX_NODE_COUNT_WITHOUT_RELAYS: usize = 64;
 /// A larger message costs more to copy through a relay than a direct packet does.
 const MAX_RELAYED_BYTES: usize = 32 << 10;
-/// In a larger cluster, a direct packet usually needs a new connection too.
-const MAX_NODE_COUNT_WITH_OPEN_CONNECTIONS: usize = 256;
 const MAX_RELAYED_BYTES_IN_LARGE_CLUSTER: usize = 256 << 10;
 /// How long a target is contacted directly after a relay failed to reach it.
 const BYPASS_DURATION: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(crate) struct Grid {
+    pub scale: ScaleOptions,
     members: Set<NodeIndex>,
     /// No relayed message goes through or to them.
     pub down_nodes: Set<NodeIndex>,
@@ -38,13 +36,15 @@ impl Grid {
 
     /// The number of columns, or `None` in a cluster that needs no relays.
     pub fn get_width(&self) -> Option<NodeIndex> {
-        (self.members.len() > MAX_NODE_COUNT_WITHOUT_RELAYS).then(|| self.max_index.isqrt() + 1)
+        (self.members.len() > self.scale.max_node_count_without_grid)
+            .then(|| self.max_index.isqrt() + 1)
     }
 
     pub fn get_max_relayed_bytes(&self) -> usize {
-        match self.members.len() {
-            ..=MAX_NODE_COUNT_WITH_OPEN_CONNECTIONS => MAX_RELAYED_BYTES,
-            _ => MAX_RELAYED_BYTES_IN_LARGE_CLUSTER,
+        if self.members.len() <= self.scale.max_node_count_with_open_connections {
+            MAX_RELAYED_BYTES
+        } else {
+            MAX_RELAYED_BYTES_IN_LARGE_CLUSTER
         }
     }
 

@@ -4,7 +4,7 @@ use crate::core::Core;
 use crate::handlers::encode_message;
 use crate::packet::ReplyStatus;
 use crate::{CallError, Lane, MethodCounts, Rpc, Tasks, TrafficCounts};
-use hashfold_model::{DiskId, Map, NodeIndex, wire};
+use hashfold_model::{DiskId, Map, NodeIndex, ScaleOptions, wire};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::broadcast;
@@ -190,6 +190,10 @@ impl Transport {
     /// them rarely. Calls to them are still attempted.
     pub fn set_down_nodes(&self, nodes: impl IntoIterator<Item = NodeIndex>) {
         self.core.set_down_nodes(nodes.into_iter().collect());
+    }
+
+    pub fn set_scale_options(&self, scale: ScaleOptions) {
+        self.core.set_scale_options(scale);
     }
 
     /// Yields a node each time that it becomes unreachable.

@@ -20,15 +20,9 @@ use tokio::time::Instant;
 
 /// A query first goes to the peers that completed the previous one, and after this time to all.
 const HEDGE_DELAY: Duration = Duration::from_millis(1);
-/// Polling a majority costs each node messages in proportion to the voters. With more than these, a
-/// query goes to the leader first.
-const MAX_POLLING_VOTER_COUNT: usize = 8;
 /// If no poll succeeds for this long, a query asks the leader as well. A cut-off node that the cluster
 /// does not need has been marked down by then.
 const POLL_TIMEOUT: Duration = Duration::from_secs(20);
-/// With more voters, a query waits for a leader. The connections between all pairs of nodes would
-/// take longer than the election, and delay it.
-const MAX_LEADERLESS_VOTER_COUNT: usize = 64;
 /// With more unapplied entries than this, readers wait for them instead of searching them.
 const MAX_TAIL_LENGTH: usize = 64;
 
@@ -173,14 +167,16 @@ impl Consensus {
         let (query_id, preferred_peers) = (query.id, &self.barrier.preferred_peers);
         let asks_leader = !self.is_small_cluster()
             || query.attempt_count == 0
-                && self.configuration.voters.len() > MAX_POLLING_VOTER_COUNT;
+                && self.configuration.voters.len() > self.tuning.scale.max_polling_voter_count;
         if let Some(leader) = leader.filter(|_| asks_leader) {
             // Quick retries from all nodes of a large cluster would overload a slow leader.
             let Timeouts { election, heartbeat_interval, .. } = self.timeouts;
             query.retry_at = now + if needs_leader { election / 2 } else { heartbeat_interval };
             query.asked_term = term;
             self.send_message(leader, Body::ReadIndex { query_id });
-        } else if asks_leader && self.configuration.voters.len() > MAX_LEADERLESS_VOTER_COUNT {
+        } else if asks_leader
+            && self.configuration.voters.len() > self.tuning.scale.max_leaderless_voter_count
+        {
             query.retry_at = now + self.timeouts.election;
         } else {
             let mut targets = self.list_voting_peers();

@@ -317,7 +317,7 @@ impl Consensus {
     }
 
     fn is_small_cluster(&self) -> bool {
-        self.state.membership.members.len() <= self.tuning.max_direct_member_count
+        self.state.membership.members.len() <= self.tuning.scale.max_direct_member_count
     }
 
     fn is_current(&self) -> bool {

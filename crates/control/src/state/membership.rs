@@ -5,12 +5,11 @@
 
 use crate::entry::{Applicant, Transition};
 use crate::{NodeDescriptor, Rejection};
-use hashfold_model::{DiskId, Member, MemberRole, NodeIndex, REPLICA_COUNT};
+use hashfold_model::{
+    DiskId, MIN_PRODUCTION_NODE_COUNT, Member, MemberRole, NodeIndex, REPLICA_COUNT,
+};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-
-/// In a smaller cluster, a handoff needs only the holders that there are.
-const MIN_PRODUCTION_MEMBER_COUNT: usize = 5;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Membership {
@@ -225,7 +224,7 @@ impl Membership {
         let member_count = self.members.len();
         let min_count = REPLICA_COUNT.max(if is_leaving { 0 } else { member_count.div_ceil(2) });
         if self.members.get(&node).is_some_and(|member| !member.is_draining)
-            && member_count >= MIN_PRODUCTION_MEMBER_COUNT
+            && member_count >= MIN_PRODUCTION_NODE_COUNT
             && self.members.values().filter(|member| !member.is_draining).count() <= min_count
         {
             return Err(Rejection::InvalidCommand(format!(
@@ -242,7 +241,7 @@ impl Membership {
         let drained_count = staying.clone().filter(|(_, member)| member.is_draining).count();
         let staying_count = staying.count();
         if self.members.get(&node).is_some_and(|member| !member.is_draining)
-            && staying_count >= MIN_PRODUCTION_MEMBER_COUNT
+            && staying_count >= MIN_PRODUCTION_NODE_COUNT
             && drained_count > staying_count / 2
         {
             return Err(Rejection::InvalidCommand(format!(

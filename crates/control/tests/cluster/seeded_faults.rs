@@ -4,7 +4,7 @@
 
 use crate::harness::*;
 use hashfold_control::{Command, Control, ControlError, Lookup, Rejection, Tuning};
-use hashfold_model::NodeIndex;
+use hashfold_model::{NodeIndex, ScaleOptions};
 use hashfold_store::DiskSnapshot;
 use hashfold_transport::simulated::Conditions;
 use parking_lot::Mutex;
@@ -267,7 +267,10 @@ fn run_seed(seed: u64) -> u64 {
         let node_count = random.random_range(3..=11);
         let tuning = Tuning {
             checkpoint_interval_bytes: 1 << random.random_range(11..18),
-            max_direct_member_count: if random.random_bool(0.4) { 2 } else { 24 },
+            scale: ScaleOptions {
+                max_direct_member_count: if random.random_bool(0.4) { 2 } else { 24 },
+                ..ScaleOptions::default()
+            },
             ..Tuning::default()
         };
         let cluster = Cluster::start_tuned(node_count, seed, tuning).await;

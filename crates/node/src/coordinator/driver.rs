@@ -33,8 +33,6 @@ const SMALL_NESTED_RUN_TICK: Duration = Duration::from_millis(500);
 const SMALL_RUN_STEP_COUNT: usize = 4;
 /// Replanning visits every step.
 const REPLANNING_INTERVAL_PER_STEP: Duration = Duration::from_nanos(100);
-/// With this many workers, the coordinator of a large run has no time to execute steps.
-const DEDICATED_COORDINATOR_WORKER_COUNT: usize = 48;
 /// A debug build checks the invariants of a run of up to this size at every tick.
 const MAX_CHECKED_STEP_COUNT: usize = 2000;
 /// A provisional run is recorded alone. Among more runs than this, a small one waits for its `Start`
@@ -312,8 +310,9 @@ impl RunDriver {
         let view = self.coordinator.get_view();
         let mut workers = self.coordinator.list_workers(&view);
         let step_count = self.progress.graph().step_count();
-        let lacks_time =
-            workers.len() >= DEDICATED_COORDINATOR_WORKER_COUNT && step_count >= 16 * workers.len();
+        let lacks_time = workers.len()
+            >= self.coordinator.options.scale().dedicated_coordinator_worker_count
+            && step_count >= 16 * workers.len();
         // Two other workers remain, so that one can check the other.
         let lacks_memory = workers.len() >= 3 && self.coordinator.lacks_queue_memory(step_count);
         let is_dedicated = (lacks_time || lacks_memory) && !self.progress.context().is_check;

@@ -81,7 +81,7 @@ impl Coordinator {
     /// The nodes that write `record_count` records for this one, in turn. There are none if the
     /// further hop costs more than the messages that it saves.
     fn list_delegates(&self, record_count: usize) -> Vec<NodeIndex> {
-        if record_count < self.options.min_delegated_record_count {
+        if record_count < self.options.scale().min_delegated_record_count {
             return Vec::new();
         }
         let view = self.get_view();

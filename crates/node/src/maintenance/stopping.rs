@@ -1,10 +1,9 @@
 //! Decides whether a node can be lost without breaking a promise.
 
 use super::{HealthSurvey, Maintenance};
-use hashfold_model::{DiskId, Member, MemberRole, NodeIndex, REPLICA_COUNT};
-
-/// A smaller cluster acknowledges writes with the nodes that are live.
-const MIN_PRODUCTION_MEMBER_COUNT: usize = 5;
+use hashfold_model::{
+    DiskId, MIN_PRODUCTION_NODE_COUNT, Member, MemberRole, NodeIndex, REPLICA_COUNT,
+};
 
 impl Maintenance {
     /// The reasons why `target`, or else some one node, must not be lost now. Whatever cannot be
@@ -68,7 +67,7 @@ fn list_quorum_blockers(
     let vote_count = count_remaining(|member| member.is_up && member.role != MemberRole::Learner);
     let holder_count = count_remaining(Member::can_hold_replicas);
     let min_holder_count =
-        if members.len() < MIN_PRODUCTION_MEMBER_COUNT { 1 } else { REPLICA_COUNT };
+        if members.len() < MIN_PRODUCTION_NODE_COUNT { 1 } else { REPLICA_COUNT };
     let mut blockers = Vec::new();
     if let Some(target) = target.filter(|target| survey.view.find_member(*target).is_none()) {
         blockers.push(format!("node {target} is not a member"));

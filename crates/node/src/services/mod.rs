@@ -70,6 +70,7 @@ impl Services {
         reporter: Arc<dyn FaultReporter>,
         loans: Loans,
     ) -> Result<Self, StartError> {
+        transport.set_scale_options(*options.scale());
         let store_options = ObjectStoreOptions {
             memory_cache_bytes: options.memory_cache_bytes,
             disk_cache_bytes: options.disk_cache_bytes,

@@ -49,7 +49,8 @@ impl Worker {
     fn select_owner(&self, record_count: usize) -> Option<NodeIndex> {
         let view = self.get_view();
         let node_count = view.members().len();
-        if node_count.min(REPLICA_COUNT * record_count) <= self.options.max_record_peer_count
+        if node_count.min(REPLICA_COUNT * record_count)
+            <= self.options.scale().max_record_peer_count
             || record_count > MAX_RECORDS_PER_NODE * node_count
         {
             return None;

@@ -8,19 +8,20 @@ use hashfold_scheduler::{Assignment, StepRequest};
 use std::time::Duration;
 use tokio::time::Instant;
 
-/// A worker offers its steps to this many of the next workers, and to a few at growing distances.
-/// Steps reach any other worker through those.
-const NEAR_PEER_COUNT: usize = 24;
 /// The inputs that travel with a handover. The receiver fetches the others.
 const MAX_INLINE_BYTES: u64 = 256 << 10;
 
-fn select_peers(view: &ClusterView, local_node: NodeIndex) -> Vec<NodeIndex> {
-    let members = view.members().iter().filter(|member| member.can_execute() && member.is_up);
+fn select_peers(
+    view: &ClusterView,
+    local_node: NodeIndex,
+    near_peer_count: usize,
+) -> Vec<NodeIndex> {
+    let members = view.members().iter().filter(|member| member.can_execute());
     let mut nodes: Vec<NodeIndex> = members.map(|member| member.index).collect();
     let start = nodes.partition_point(|node| *node < local_node);
     nodes.rotate_left(start);
     nodes.retain(|node| *node != local_node);
-    let is_peer = |offset: usize| offset < NEAR_PEER_COUNT || offset.is_power_of_two();
+    let is_peer = |offset: usize| offset < near_peer_count || offset.is_power_of_two();
     nodes.into_iter().enumerate().filter(|(offset, _)| is_peer(*offset)).map(|(_, n)| n).collect()
 }
 
@@ -37,8 +38,13 @@ fn trace_handover(assignment: &Assignment, receiver: NodeIndex) {
 }
 
 impl State {
-    pub(super) fn update_peers(&mut self, view: &ClusterView, local_node: NodeIndex) {
-        self.queue.set_peers(select_peers(view, local_node));
+    pub(super) fn update_peers(
+        &mut self,
+        view: &ClusterView,
+        local_node: NodeIndex,
+        near_peer_count: usize,
+    ) {
+        self.queue.set_peers(select_peers(view, local_node, near_peer_count));
     }
 }
 
@@ -115,7 +121,7 @@ mod tests {
     fn peers_are_all_other_workers_of_a_small_cluster_and_few_of_a_large_one() {
         let create_member = |index| Member { slot_count: 1, ..Member::new_voter(index) };
         let create_view = |count| ClusterView::new(1, (0..count).map(create_member).collect());
-        assert_eq!(select_peers(&create_view(5), 3), [4, 0, 1, 2]);
-        assert_eq!(select_peers(&create_view(3000), 2999).len(), NEAR_PEER_COUNT + 7);
+        assert_eq!(select_peers(&create_view(5), 3, 24), [4, 0, 1, 2]);
+        assert_eq!(select_peers(&create_view(3000), 2999, 24).len(), 24 + 7);
     }
 }

@@ -92,14 +92,14 @@ impl Cluster {
         let seeds = (0..settings.slot_counts.len() as u32).map(|n| (n, format!("host-{n}:1")));
         let bootstrap = Bootstrap { tenant_name: "first".into(), admin_token_hash: hash_token("") };
         let seed = random.draw_seed();
-        let control =
+        let mut control =
             ControlOptions::new(descriptor, seeds.collect(), Some(bootstrap), seed, permit);
+        control.tuning.scale.max_record_peer_count = if seed.is_multiple_of(2) { 3 } else { 24 };
         let options = NodeOptions {
             memory_cache_bytes: settings.memory_cache_bytes,
             disk_cache_bytes: settings.disk_cache_bytes,
             prefetch_budget_bytes: settings.prefetch_budget_bytes,
             check_rate: settings.check_rate,
-            max_record_peer_count: if seed.is_multiple_of(2) { 3 } else { 24 },
             ..NodeOptions::new(control)
         };
         let tasks = Tasks::simulated_with_span(tracing::error_span!(parent: None, "node", index));

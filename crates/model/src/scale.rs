@@ -1,0 +1,53 @@
+//! The cluster sizes at which behaviour changes.
+
+/// P1 and P4 together need this many nodes. A smaller cluster is for development, and acknowledges
+/// writes with the nodes that are live.
+pub const MIN_PRODUCTION_NODE_COUNT: usize = 5;
+
+/// The thresholds of the mechanisms that only a large cluster needs.
+///
+/// Every value is safe, and nodes need not agree, so the simulation lowers them to run those
+/// mechanisms on five nodes. A threshold that affects the replicated state must be a constant.
+#[derive(Clone, Copy, Debug)]
+pub struct ScaleOptions {
+    /// Polling a majority costs each node messages in proportion to the voters. With more than
+    /// these, a read barrier goes to the leader first.
+    pub max_polling_voter_count: usize,
+    /// With more voters, a read barrier waits for a leader. The connections between all pairs of
+    /// nodes would take longer than the election, and delay it.
+    pub max_leaderless_voter_count: usize,
+    /// A larger cluster relays the control log's broadcasts.
+    pub max_direct_member_count: usize,
+    /// A larger cluster routes small messages through the transport's grid.
+    pub max_node_count_without_grid: usize,
+    /// In a larger cluster, a direct packet usually needs a new connection, so the grid also
+    /// carries larger messages.
+    pub max_node_count_with_open_connections: usize,
+    /// A worker lets its group's owner write a small batch that would contact more nodes than this.
+    pub max_record_peer_count: usize,
+    /// A coordinator lets a neighbor write a batch of this many records. That saves its own time,
+    /// and adds a hop.
+    pub min_delegated_record_count: usize,
+    /// A worker offers its steps to this many of the next workers, at least 1, and to a few at
+    /// growing distances. Steps reach any other worker through those.
+    pub near_peer_count: usize,
+    /// With this many workers, the coordinator of a large run has no time to execute steps. It is
+    /// at least 3, so that one of the other workers can check another.
+    pub dedicated_coordinator_worker_count: usize,
+}
+
+impl Default for ScaleOptions {
+    fn default() -> Self {
+        Self {
+            max_polling_voter_count: 8,
+            max_leaderless_voter_count: 64,
+            max_direct_member_count: 24,
+            max_node_count_without_grid: 64,
+            max_node_count_with_open_connections: 256,
+            max_record_peer_count: 24,
+            min_delegated_record_count: 256,
+            near_peer_count: 24,
+            dedicated_coordinator_worker_count: 48,
+        }
+    }
+}
