@@ -15,6 +15,7 @@ mod graph_delta;
 mod graph_size;
 mod hash;
 mod identifiers;
+mod member;
 mod object;
 mod outcome;
 mod record;
@@ -46,6 +47,7 @@ pub use graph_delta::{GraphDelta, MIN_BASE_STEP_COUNT, StepOrigins};
 pub use graph_size::GraphSize;
 pub use hash::{Hash, ParseHashError};
 pub use identifiers::{JobId, NodeIndex, TenantId};
+pub use member::{Member, MemberRole};
 pub use object::{CHUNK_BYTES, Handle, Kind, Location, Object};
 pub use outcome::{FUEL_PER_CREDIT, Failure, Outcome, TrapKind, Usage};
 pub use record::{Evidence, LatestProducer, Origin, StepRecord};
@@ -54,9 +56,7 @@ pub use shares::SharedLimit;
 pub use stability::Stability;
 pub use thunk::{Application, Argument, Operation, ResultMode, SEMANTICS_VERSION, Selector, Thunk};
 pub use tree::{Tree, TreeEntry, validate_entry_name};
-pub use view::{
-    Candidates, ClusterView, Member, MemberRole, NodeList, Position, REPLICA_COUNT, SEARCH_WIDTH,
-};
+pub use view::{Candidates, ClusterView, NodeList, Position, REPLICA_COUNT, SEARCH_WIDTH};
 pub use witness::{CodeOrigin, Witness};
 
 /// A map whose iteration order depends only on its history, so that simulations repeat.

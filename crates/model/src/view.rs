@@ -5,8 +5,7 @@ mod candidates;
 pub use candidates::{Candidates, SEARCH_WIDTH};
 
 use crate::ring::{POSITIONS_PER_NODE, Ring, compute_position};
-use crate::{NodeIndex, Stability};
-use serde::{Deserialize, Serialize};
+use crate::{Member, NodeIndex, Stability};
 use smallvec::SmallVec;
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -18,59 +17,6 @@ const DOMAIN_SEARCH_LENGTH: usize = 64;
 /// A point on the placement ring: the prefix of a record's key, or an object's placement key.
 pub type Position = u64;
 pub type NodeList = SmallVec<[NodeIndex; 4]>;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum MemberRole {
-    /// Restores the log and its predecessor's data. It is no replica and does not vote.
-    Learner,
-    Voter,
-    /// Still votes and serves reads, but receives no new replicas or steps.
-    Draining,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Member {
-    pub index: NodeIndex,
-    /// Increases whenever the node at `index` loses its disk.
-    pub incarnation: u32,
-    /// `host:port` for other nodes.
-    pub address: String,
-    /// The URL of the HTTP API.
-    pub endpoint: String,
-    pub slot_count: u32,
-    /// Nodes with the same non-empty value may fail together.
-    pub failure_domain: String,
-    pub role: MemberRole,
-    pub is_up: bool,
-    /// The node disagreed with two others, and executes nothing.
-    pub is_suspect: bool,
-}
-
-impl Member {
-    /// A live voter with one slot and no addresses.
-    pub fn new_voter(index: NodeIndex) -> Self {
-        Self {
-            index,
-            incarnation: 0,
-            address: String::new(),
-            endpoint: String::new(),
-            slot_count: 1,
-            failure_domain: String::new(),
-            role: MemberRole::Voter,
-            is_up: true,
-            is_suspect: false,
-        }
-    }
-
-    pub fn can_hold_replicas(&self) -> bool {
-        self.is_up && self.role == MemberRole::Voter
-    }
-
-    pub fn can_execute(&self) -> bool {
-        self.can_hold_replicas() && !self.is_suspect && self.slot_count > 0
-    }
-}
 
 #[derive(Clone, Debug, Default)]
 pub struct ClusterView {

@@ -66,13 +66,15 @@ impl MemberState {
     }
 
     fn get_role(&self) -> MemberRole {
-        if self.is_learner() {
-            MemberRole::Learner
-        } else if self.is_draining {
-            MemberRole::Draining
-        } else {
-            MemberRole::Voter
-        }
+        if self.is_learner() { MemberRole::Learner } else { self.get_promoted_role() }
+    }
+
+    fn get_promoted_role(&self) -> MemberRole {
+        if self.is_draining { MemberRole::Draining } else { MemberRole::Voter }
+    }
+
+    pub(super) fn is_executor(&self) -> bool {
+        self.get_promoted_role().is_executor(self.descriptor.slot_count, self.is_suspect)
     }
 }
 
@@ -254,9 +256,7 @@ impl Membership {
 
     /// Rejects a drain of the last member that can execute steps, which no command undoes.
     pub(super) fn check_remaining_executors(&self, node: NodeIndex) -> Result<(), Rejection> {
-        let executors = self.members.iter().filter(|(_, member)| {
-            !member.is_draining && !member.is_suspect && member.descriptor.slot_count > 0
-        });
+        let executors = self.members.iter().filter(|(_, member)| member.is_executor());
         if executors.map(|(index, _)| *index).eq([node]) {
             return Err(Rejection::InvalidCommand(format!(
                 "only node {node} can execute the steps of unfinished jobs; first add a node \

@@ -3,7 +3,7 @@
 use super::{CommandError, Faults, Membership, State, Transaction};
 use crate::record::{Record, Records, Value, derive_confirmation_key};
 use crate::{Fault, Rejection};
-use hashfold_model::{DiskId, Hash, JobId, NodeIndex, TenantId};
+use hashfold_model::{DiskId, Hash, JobId, MemberRole, NodeIndex, TenantId};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -100,7 +100,9 @@ impl State {
         let members = &self.membership.members;
         let suspect_count = members.values().filter(|member| member.is_suspect).count();
         let has_other_worker = members.iter().any(|(index, member)| {
-            *index != node && !member.is_suspect && member.descriptor.slot_count > 0
+            // Stored entries count a draining member too.
+            *index != node
+                && MemberRole::Voter.is_executor(member.descriptor.slot_count, member.is_suspect)
         });
         members.get(&node).is_some_and(|member| member.is_suspect)
             || has_other_worker && suspect_count + 1 < members.len().div_ceil(2)

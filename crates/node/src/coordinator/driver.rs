@@ -6,7 +6,7 @@ use super::persistence::PersistenceQueue;
 use super::records::RecordQueue;
 use crate::rpc::{Assign, CALL_TIMEOUT, EndRun, Persistence};
 use crate::services::{Hold, Release};
-use hashfold_model::{Hash, Location, Map, Member, MemberRole, NodeIndex, NodeList, StepIndex};
+use hashfold_model::{Hash, Location, Map, NodeIndex, NodeList, StepIndex};
 use hashfold_scheduler::{
     Progress, RecordedCost, Refusal, Report, RunId, Spending, Standing, WorkerStatus,
 };
@@ -342,10 +342,7 @@ impl RunDriver {
             && self.progress.context().executes_twice
             && now >= self.last_unblocked_tick + BLOCKED_CHECK_TIMEOUT;
         let view = self.coordinator.get_view();
-        let may_execute = |member: &&Member| {
-            member.slot_count > 0 && !member.is_suspect && member.role != MemberRole::Draining
-        };
-        let candidates = view.members().iter().filter(may_execute).filter(|_| !is_overdue);
+        let candidates = view.members().iter().filter(|member| member.is_executor() && !is_overdue);
         self.progress.abort_blocked_checks(&Vec::from_iter(candidates.map(|member| member.index)));
     }
 

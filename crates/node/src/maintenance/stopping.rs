@@ -28,7 +28,7 @@ impl Maintenance {
         }
         blockers.extend(list_loss_blockers(&survey));
         // A member that is down may return, unless it is stopped for good.
-        let may_execute = |m: &&Member| Member { is_up: true, ..(*m).clone() }.can_execute();
+        let may_execute = |m: &&Member| m.is_executor() && m.role != MemberRole::Learner;
         let executors = Vec::from_iter(survey.view.members().iter().filter(may_execute));
         if let [Member { index, .. }] = executors[..]
             && target.is_none_or(|target| target == *index)
@@ -64,7 +64,7 @@ fn list_quorum_blockers(
         let count = members.iter().filter(|m| is_counted(m) && Some(m.index) != target).count();
         count.saturating_sub(target.is_none().into())
     };
-    let vote_count = count_remaining(|member| member.is_up && member.role != MemberRole::Learner);
+    let vote_count = count_remaining(Member::can_vote);
     let holder_count = count_remaining(Member::can_hold_replicas);
     let min_holder_count =
         if members.len() < MIN_PRODUCTION_NODE_COUNT { 1 } else { REPLICA_COUNT };
