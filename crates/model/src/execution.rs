@@ -77,11 +77,6 @@ pub enum Limit {
     CompilationBytes(u64),
 }
 
-impl Limit {
-    /// Starts the message of every limit, which has no colon.
-    pub const MESSAGE_PREFIX: &str = "exceeded the limit";
-}
-
 impl fmt::Display for Limit {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (name, value) = match self {
@@ -94,7 +89,7 @@ impl fmt::Display for Limit {
             Self::CompilationMilliseconds(value) => ("compilation_cpu_ms", value),
             Self::CompilationBytes(value) => ("compilation_memory_bytes", value),
         };
-        write!(formatter, "{} {name} = {value}", Self::MESSAGE_PREFIX)
+        write!(formatter, "exceeded the limit {name} = {value}")
     }
 }
 

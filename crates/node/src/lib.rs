@@ -35,7 +35,7 @@ pub use retention::{DeletionStatus, Retention, Uploader};
 pub use services::{Services, StartError};
 pub use storage::Storage;
 pub use types::{
-    Answer, AnswerStatus, BUDGET_STOP_PREFIX, Estimate, GraphChanges, JobError, JobOptions,
+    Answer, AnswerStatus, Estimate, FailureKind, FailureKinds, GraphChanges, JobError, JobOptions,
     JobReport, JobState, JobStatus, NodeTotals, ProcedureUsage, Timeline, TimelineSample,
 };
 pub use worker::{Worker, WorkerLoad};

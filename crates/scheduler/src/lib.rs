@@ -7,6 +7,7 @@
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
+mod aborts;
 mod bill;
 mod dispatch;
 mod ledger;
@@ -18,6 +19,7 @@ mod shipped_operation;
 mod topology;
 mod worker_losses;
 
+pub use aborts::{AbortReason, RetryReason, StepAbort};
 pub use bill::{Bill, ProcedureTotals};
 pub use ledger::{BlockStatements, Charge, Ledger, RecordedCost, SharedWork, Spending, Standing};
 pub use messages::{
@@ -27,8 +29,8 @@ pub use messages::{
 };
 pub use planner::{PlacementPolicy, Plan, Planner, PlanningState, WorkerCapacity};
 pub use progress::{
-    CheckPurpose, ComputationRecord, Inheritance, LOST_OBJECT_SUFFIX, Lender, Manifest, Progress,
-    RecordSummary, StepError, StepResolution, ValueRequests,
+    CheckPurpose, ComputationRecord, Inheritance, Lender, Manifest, Progress, RecordSummary,
+    StepError, StepResolution, ValueRequests,
 };
 pub use queue::{
     Arrival, Completion, Delivery, Departure, Effects, Fetch, ProducedValue, Queue, QueueData,

@@ -1,6 +1,9 @@
 //! What coordinators and workers tell one another. Every message is safe to repeat.
 
-use crate::{BlockStatements, Charge, ShippedOperation, Spending, Ticket};
+use crate::{
+    AbortReason, BlockStatements, Charge, RetryReason, ShippedOperation, Spending, StepAbort,
+    Ticket,
+};
 use bytes::Bytes;
 use hashfold_model::{
     Claim, CodeOrigin, CodeVariant, Cost, DiskId, Edge, Evidence, Handle, Hash, JobId, Limits,
@@ -386,24 +389,20 @@ pub struct MissingInput {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-#[expect(clippy::large_enum_variant, reason = "nearly every result is `Finished`")]
 pub enum StepResult {
     Finished(FinishedStep),
     /// The step now belongs to this worker. It has not started, or is a straggler.
     HandedOver(NodeIndex),
     /// The step exceeded a limit of its job, or an awaited thunk has no outcome.
-    Aborted(String, Spending),
+    Aborted(StepAbort, Spending),
     /// A thunk that the step awaited or tail-called has a determinism fault.
     Faulted,
     Missing(MissingInput),
-    /// The machine failed to execute the step. Another one should.
-    Unable,
-    /// Like `Unable`, but the step is aborted once several nodes have reported it.
-    CompilerFailure(String),
+    Unable(RetryReason),
     /// The node has too little memory for the step. It is aborted with `message` if that repeats.
     ExceedsMemory {
         larger_worker: NodeIndex,
-        message: String,
+        reason: AbortReason,
     },
     /// The node has no space for the step's result. It is aborted if no worker has for long.
     DiskFull,

@@ -433,13 +433,13 @@ async fn cancel_job(
 }
 
 /// Faults come first, then the budget, and then the outputs whose own steps failed.
-fn select_failures(outputs: &[Answer]) -> Vec<AnswerRecord<'_>> {
+fn select_failures<'a>(outputs: &'a [Answer], kinds: &node::FailureKinds) -> Vec<AnswerRecord<'a>> {
     let mut failures: Vec<_> =
         outputs.iter().filter(|answer| answer.get_result().is_none()).collect();
-    failures.sort_by_key(|answer| match &answer.status {
-        AnswerStatus::DeterminismFault(_) => 0,
-        AnswerStatus::Failed(error) if error.starts_with(node::BUDGET_STOP_PREFIX) => 1,
-        AnswerStatus::Failed(error) if error.starts_with("step ") => 2,
+    failures.sort_by_key(|answer| match (&answer.status, kinds.get(&answer.computation)) {
+        (AnswerStatus::DeterminismFault(_), _) => 0,
+        (AnswerStatus::Failed(_), Some(node::FailureKind::BudgetExhausted)) => 1,
+        (AnswerStatus::Failed(_), Some(node::FailureKind::OwnStep { .. })) => 2,
         _ => 3,
     });
     // Many outputs can repeat one step's error, but the error of a fault may name no step.
@@ -464,17 +464,18 @@ async fn get_job_summary(
     let (tenant, stored_id) = gateway.resolve_job(caller, job).await?;
     let status =
         gateway.node.jobs.get_job_status(tenant, stored_id).await.map_err(convert_error(job))?;
-    let (mut outputs, mut usage) = (Vec::new(), Vec::new());
+    let (mut outputs, mut usage, mut failure_kinds) = Default::default();
     if status.finished_at_ms.is_some() {
         let report = gateway.node.jobs.wait_for_report(tenant, stored_id).await;
-        node::JobReport { outputs, usage, .. } = report.map_err(convert_error(job))?;
+        node::JobReport { outputs, usage, failure_kinds, .. } =
+            report.map_err(convert_error(job))?;
     }
     let summary = JobSummary {
         status: gateway.convert_status(job, status),
         procedures: convert_usage(usage),
         failed_output_count: outputs.iter().filter(|answer| answer.get_result().is_none()).count()
             as u64,
-        failures: select_failures(&outputs),
+        failures: select_failures(&outputs, &failure_kinds),
     };
     Ok(Json(summary).into_response())
 }

@@ -4,14 +4,16 @@ use super::lazy_limits::LimitsTable;
 use super::{Coordinator, RunDriver, RunGoal, ThunkLimits};
 use crate::rpc::{CALL_TIMEOUT, ReportSpending, StopSteps};
 use crate::services::{GraphReservation, Hold, QUEUED_APPLICATION_BYTES, STEP_STATE_BYTES};
-use crate::types::{Stop, describe_step_error};
+use crate::types::Stop;
 use futures::future::join_all;
 use hashfold_model::{
     Edge, Graph, GraphBuilder, Hash, Limits, Location, Map, NodeIndex, NodeList, Outcome,
     StepIndex, StepRecord, Thunk,
 };
 use hashfold_replication::TransferMeter;
-use hashfold_scheduler::{Charge, Progress, RunContext, Spending, StepError, StepResolution};
+use hashfold_scheduler::{
+    AbortReason, Charge, Progress, RetryReason, RunContext, Spending, StepError, StepResolution,
+};
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -75,12 +77,7 @@ impl Coordinator {
     pub(crate) fn check_thunk_memory(&self, encoded_bytes: usize) -> Result<(), Stop> {
         let limit_bytes = self.options.graph_memory_bytes / THUNK_COPY_COUNT;
         if encoded_bytes as u64 > limit_bytes {
-            return Err(Stop::Aborted(format!(
-                "the thunks that the step awaits or returns have more than the {limit_bytes} bytes \
-                 that node {} can evaluate at once; pass large arguments as blobs, or give the \
-                 nodes more --memory",
-                self.index
-            )));
+            return Err(AbortReason::ThunkMemory { node: self.index, limit_bytes }.into());
         }
         Ok(())
     }
@@ -212,9 +209,8 @@ impl Coordinator {
             + REMOTE_RUN_BYTES * remote_count as u64
             + graph_memory.size_bytes
             + queue_bytes;
-        let mut memory = self
-            .reserve_await(&request.context, request.limits.inherited, size_bytes)
-            .map_err(Stop::Aborted)?;
+        let mut memory =
+            self.reserve_await(&request.context, request.limits.inherited, size_bytes)?;
         let described_limits = self.load_described_limits(&request, &thunks).await?;
         let get_limits =
             |hash: &Hash| *described_limits.get(hash).unwrap_or(&request.limits.inherited);
@@ -345,8 +341,8 @@ fn build_graph(
 fn collect_outcomes(progress: &mut Progress, limits: Limits) -> Result<Evaluated, Stop> {
     match progress.find_final_abort() {
         Some(StepError::DeterminismFault) => return Err(Stop::Faulted),
-        Some(error) => return Err(Stop::Aborted(describe_step_error(error))),
-        None => {}
+        Some(StepError::Aborted(abort)) => return Err(Stop::Aborted(abort.clone())),
+        Some(StepError::Failure { .. }) | None => {}
     }
     if let Some(object) = progress.find_irreplaceable_object().or(progress.find_missing_input()) {
         return Err(Stop::Missing(object));
@@ -360,10 +356,12 @@ fn collect_outcomes(progress: &mut Progress, limits: Limits) -> Result<Evaluated
             StepResolution::Error { error: StepError::Failure { failure, .. }, .. } => {
                 Outcome::Failure(*failure)
             }
-            StepResolution::Error { error: error @ StepError::Aborted(_), .. } => {
-                return Err(Stop::Aborted(describe_step_error(error)));
+            StepResolution::Error { error: StepError::Aborted(abort), .. } => {
+                return Err(Stop::Aborted(abort.clone()));
             }
-            StepResolution::Error { .. } | StepResolution::Pending => return Err(Stop::Unable),
+            StepResolution::Error { .. } | StepResolution::Pending => {
+                return Err(Stop::Unable(RetryReason::Cancelled));
+            }
         };
         outcomes.push((progress.hashes()[*step as usize], outcome, holders.unwrap_or_default()));
     }

@@ -9,13 +9,11 @@ use crate::billing::sum_payments;
 use crate::coordinator::RunDriver;
 use crate::logging::LogError;
 use crate::services::GraphReservation;
-use crate::types::{
-    AnswerStatus, JobError, JobOptions, JobSettings, REPORT_FORMAT_VERSION, StoredReport,
-};
+use crate::types::{AnswerStatus, JobError, JobOptions, JobSettings, StoredReport};
 use hashfold_control::{
     Command, ControlError, EndState, JobEnd, JobEntry, JobTotals, Rejection, Settlement,
 };
-use hashfold_model::{Graph, Hash, Outcome, wire};
+use hashfold_model::{Graph, Hash, Outcome};
 use hashfold_scheduler::{Bill, Progress, RunContext, StepResolution};
 use std::{sync::Arc, time::Duration};
 use tokio::time::Instant;
@@ -353,7 +351,7 @@ impl Jobs {
         totals: JobTotals,
         report: &StoredReport,
     ) -> Result<Command, JobError> {
-        let bytes = wire::encode_versioned(REPORT_FORMAT_VERSION, report);
+        let bytes = report.encode();
         let report = self.storage.store_attachment(entry.spec.tenant, bytes.into()).await?;
         let end = JobEnd { state, totals, report, finished_at_ms: self.read_clock_ms() };
         Ok(Command::Finish { job: entry.id, end })

@@ -95,10 +95,16 @@ impl Jobs {
         {
             stored = self.recover_report(&entry, stored).await;
         }
-        let StoredReport { usage, timeline, mut outputs } = stored?;
+        let StoredReport { usage, timeline, mut outputs, failure_kinds } = stored?;
         self.reviewer.apply_doubts(tenant, Some(job), &mut outputs).await?;
         let usage = self.complete_usage(&entry, usage)?;
-        Ok(JobReport { status: JobStatus::from_entry(&entry), outputs, usage, timeline })
+        Ok(JobReport {
+            status: JobStatus::from_entry(&entry),
+            outputs,
+            failure_kinds,
+            usage,
+            timeline,
+        })
     }
 
     pub async fn get_job_timeline(

@@ -5,15 +5,15 @@ use super::supervisor::LiveJob;
 use super::timeline::MAX_SAMPLE_COUNT;
 use super::usage::itemize_bill;
 use crate::types::{
-    Answer, AnswerStatus, JobOptions, NodeTotals, ProcedureUsage, StoredReport, TimelineSample,
-    append_diagnostic, describe_budget_stop, split_step_error,
+    Answer, AnswerStatus, FailureKind, FailureKinds, JobOptions, NodeTotals, ProcedureUsage,
+    StoredReport, TimelineSample, append_diagnostic, split_step_error,
 };
 use hashfold_control::{Command, EndState, OPERATOR_TENANT};
 use hashfold_model::{
     DiagnosticBudget, Hash, Map, Operation, Outcome, SHORT_DIAGNOSTIC_BYTES, StepIndex,
     abbreviate_text, quote_name,
 };
-use hashfold_scheduler::{Progress, StepError, StepResolution};
+use hashfold_scheduler::{AbortReason, Progress, StepError, StepResolution};
 use std::{cell::LazyCell, collections::BTreeMap, time::Duration};
 use tokio::time::Instant;
 
@@ -152,7 +152,32 @@ pub(super) fn build_report(
     options: &JobOptions,
 ) -> StoredReport {
     let timeline = live.build_timeline();
-    StoredReport { usage: list_usage(progress), timeline, outputs: list_answers(progress, options) }
+    let outputs = list_answers(progress, options);
+    let failure_kinds: FailureKinds = (progress.outputs().iter().zip(&outputs))
+        .filter(|(_, answer)| matches!(answer.status, AnswerStatus::Failed(_)))
+        .map(|(step, answer)| (answer.computation, classify_failure(progress, *step)))
+        .collect();
+    StoredReport { usage: list_usage(progress), timeline, outputs, failure_kinds }
+}
+
+fn classify_failure(progress: &Progress, output: StepIndex) -> FailureKind {
+    match progress.get_resolution(output) {
+        resolution if is_withheld(progress, output, &resolution) => FailureKind::BudgetExhausted,
+        StepResolution::Error { cause, error } => {
+            let is_object_lost = matches!(error, StepError::Aborted(abort)
+                if matches!(abort.reason, AbortReason::ObjectLost(_)));
+            match cause == output {
+                true => FailureKind::OwnStep { is_object_lost },
+                false => FailureKind::Ancestor { is_object_lost },
+            }
+        }
+        StepResolution::Settled(Outcome::Failure(_)) => {
+            FailureKind::OwnStep { is_object_lost: false }
+        }
+        StepResolution::Settled(Outcome::Value(_)) | StepResolution::Pending => {
+            FailureKind::BudgetExhausted
+        }
+    }
 }
 
 fn list_usage(progress: &mut Progress) -> Vec<ProcedureUsage> {
@@ -184,8 +209,8 @@ fn is_withheld(progress: &Progress, step: StepIndex, resolution: &StepResolution
             progress.is_beyond_budget(*cause)
         }
         // The step's log could show the value of an input.
-        StepResolution::Error { cause, error: StepError::Aborted(message) } => {
-            *message == describe_budget_stop(progress.context().budget)
+        StepResolution::Error { cause, error: StepError::Aborted(abort) } => {
+            matches!(abort.reason, AbortReason::BudgetExhausted { .. })
                 || progress.has_withheld_input(*cause)
         }
         StepResolution::Error { .. } | StepResolution::Pending => false,
@@ -223,10 +248,10 @@ fn list_answers(progress: &Progress, options: &JobOptions) -> Vec<Answer> {
         })
     };
     let budget_message = LazyCell::new(|| {
-        let summary = describe_budget_stop(options.budget);
+        let summary = AbortReason::BudgetExhausted { budget: options.budget.unwrap_or_default() };
         match find_step_beyond_budget(progress) {
             Some(step) => format!("{summary}, which does not cover {}", name_step(step)),
-            None => summary,
+            None => summary.to_string(),
         }
     });
     let mut determine_status = |step: StepIndex| match progress.get_resolution(step) {

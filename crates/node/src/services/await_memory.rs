@@ -4,7 +4,7 @@
 
 use super::Services;
 use hashfold_model::{JobId, Limits, Map, Set, TenantId};
-use hashfold_scheduler::RunContext;
+use hashfold_scheduler::{AbortReason, RunContext};
 use parking_lot::Mutex;
 use std::sync::Arc;
 
@@ -77,14 +77,14 @@ impl Drop for AwaitReservation {
 }
 
 impl Services {
-    /// Fails with the message of an abort. A step with unbounded `limits` has finished before and
-    /// must stay verifiable, so it is never refused. `size_bytes` must not be 0.
+    /// A step with unbounded `limits` has finished before and must stay verifiable, so it is never
+    /// refused. `size_bytes` must not be 0.
     pub(crate) fn reserve_await(
         &self,
         context: &RunContext,
         limits: Limits,
         size_bytes: u64,
-    ) -> Result<AwaitReservation, String> {
+    ) -> Result<AwaitReservation, AbortReason> {
         let graph_bytes = self.options.graph_memory_bytes;
         let capacity = (graph_bytes.saturating_sub(self.get_description_bytes()))
             .max(graph_bytes / MIN_SHARE_DIVISOR);
@@ -96,12 +96,7 @@ impl Services {
         {
             ledger.refused_jobs.insert(account);
             ledger.replace_reservation(account, size_bytes, 0);
-            return Err(format!(
-                "the job's awaits need more than their share of the {capacity} bytes of memory \
-                 that node {} has for all awaits; check that each recursion has a base case, await \
-                 fewer thunks at once, or give the nodes more --memory",
-                self.index
-            ));
+            return Err(AbortReason::AwaitMemory { node: self.index, limit_bytes: capacity });
         }
         Ok(AwaitReservation { ledger: self.await_memory.0.clone(), account, size_bytes })
     }

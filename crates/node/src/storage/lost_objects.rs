@@ -6,7 +6,6 @@ use crate::types::{AnswerStatus, JobError, list_stored_objects};
 use hashfold_control::{Attachment, EndState, JobEntry};
 use hashfold_model::{Coverage, Graph, Hash, JobId, Set, TenantId};
 use hashfold_replication::LocateError;
-use hashfold_scheduler::LOST_OBJECT_SUFFIX;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -117,15 +116,15 @@ impl Storage {
         if !has_failed || entry.coverage.is_some() {
             return Ok(());
         }
-        for answer in self
+        let report = self
             .load_stored_report(entry)
             .await
             .log_error("read the report of a job")
-            .unwrap_or_default()
-            .outputs
-        {
+            .unwrap_or_default();
+        for answer in report.outputs {
             if let AnswerStatus::Failed(error) = answer.status
-                && error.ends_with(LOST_OBJECT_SUFFIX)
+                && let Some(kind) = report.failure_kinds.get(&answer.computation)
+                && kind.is_object_lost()
             {
                 return Err(JobError::Lost(format!("job {} has failed: {error}", entry.id)));
             }

@@ -1,9 +1,9 @@
 //! Finds a job's entry and report, and the origin of a step.
 
 use super::Storage;
-use crate::types::{JobError, REPORT_FORMAT_VERSION, StoredReport};
+use crate::types::{JobError, StoredReport};
 use hashfold_control::{JobEntry, Lookup};
-use hashfold_model::{Hash, JobId, Origin, StepRecord, TenantId, wire};
+use hashfold_model::{Hash, JobId, Origin, StepRecord, TenantId};
 
 impl Storage {
     /// Another tenant's job is not found.
@@ -46,7 +46,7 @@ impl Storage {
             }
             result => result?,
         };
-        wire::decode_versioned(REPORT_FORMAT_VERSION, &bytes)
+        StoredReport::decode(&bytes)
             .map_err(|error| JobError::Unavailable(format!("report of job {}: {error}", entry.id)))
     }
 

@@ -1,5 +1,6 @@
 //! What clients learn about jobs. A `JobReport` is stored, so its layout is versioned.
 
+use super::FailureKinds;
 use bytes::Bytes;
 use hashfold_control::{ControlError, EndState, JobEntry, JobSpec, JobTotals, Rejection};
 pub use hashfold_model::{Answer, AnswerStatus};
@@ -8,7 +9,6 @@ use hashfold_replication::QuotaError;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
-pub(crate) const REPORT_FORMAT_VERSION: u8 = 1;
 const SETTINGS_FORMAT_VERSION: u8 = 4;
 pub(crate) const RETRY_AFTER: Duration = Duration::from_secs(1);
 
@@ -253,19 +253,12 @@ pub struct Timeline {
     pub nodes: Vec<NodeTotals>,
 }
 
-/// The part of a report that the control log does not hold.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct StoredReport {
-    pub usage: Vec<ProcedureUsage>,
-    pub timeline: Timeline,
-    pub outputs: Vec<Answer>,
-}
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct JobReport {
     pub status: JobStatus,
     /// Empty for a cancelled job.
     pub outputs: Vec<Answer>,
+    pub failure_kinds: FailureKinds,
     pub usage: Vec<ProcedureUsage>,
     pub timeline: Timeline,
 }

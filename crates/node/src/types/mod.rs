@@ -3,9 +3,11 @@
 mod graphs;
 mod jobs;
 mod messages;
+mod reports;
 mod stop;
 
 pub(crate) use graphs::*;
 pub use jobs::*;
-pub use messages::*;
+pub(crate) use messages::*;
+pub use reports::*;
 pub(crate) use stop::Stop;

@@ -14,7 +14,7 @@ use hashfold_model::{
     Selector, Thunk, Value,
 };
 use hashfold_replication::Effort;
-use hashfold_scheduler::{ExecutionMode, RunContext};
+use hashfold_scheduler::{AbortReason, ExecutionMode, RetryReason, RunContext};
 use smallvec::SmallVec;
 use std::sync::{Arc, atomic::Ordering};
 
@@ -137,26 +137,31 @@ impl Worker {
                 && run.job.thunk_count.fetch_add(thunk_count, Ordering::Relaxed) + thunk_count
                     > limit
             {
-                return Err(Stop::Aborted(Limit::ThunkCount(limit).to_string()));
+                return Err(AbortReason::Limit(Limit::ThunkCount(limit)).into());
             }
             if is_bounded && request.context.depth > MAX_AWAIT_DEPTH {
                 let limit = Limit::AwaitDepth(MAX_AWAIT_DEPTH.into());
-                return Err(Stop::Aborted(limit.to_string()));
+                return Err(AbortReason::Limit(limit).into());
             }
-            let _memory = worker
-                .reserve_await(&request.context, request.limits.inherited, suspended_bytes)
-                .map_err(Stop::Aborted)?;
+            let _memory = worker.reserve_await(
+                &request.context,
+                request.limits.inherited,
+                suspended_bytes,
+            )?;
             let evaluation = run.cancellation.run_until_cancelled(async {
                 let key = (run.context.job, request.context.depth, request.thunks.clone());
                 let _registration = worker.evaluations.register_or_wait(key).await;
                 // Each future around this large one would otherwise have room for a copy of it.
                 Box::pin(worker.coordinator.evaluate_thunks(request)).await
             });
-            let evaluated = evaluation.await.ok_or(Stop::Unable)??;
+            let evaluated = evaluation.await.ok_or(Stop::Unable(RetryReason::Cancelled))??;
             run.nested_bytes.fetch_add(evaluated.transferred_bytes, Ordering::Relaxed);
             Ok(evaluated)
         });
-        evaluation.map(|r| Arc::new(r.unwrap_or(Err(Stop::Unable)))).boxed().shared()
+        evaluation
+            .map(|r| Arc::new(r.unwrap_or(Err(Stop::Unable(RetryReason::Cancelled)))))
+            .boxed()
+            .shared()
     }
 
     pub(super) async fn resume_when_ready(
@@ -228,7 +233,7 @@ impl Worker {
             Suspension::Fetch(handle) => {
                 continuation.fetch_count += 1;
                 if continuation.fetch_count > MAX_FETCH_COUNT {
-                    return Err(Stop::Unable);
+                    return Err(Stop::Unable(RetryReason::RepeatedFetches));
                 }
                 continuation.holds.push((handle.hash, self.store.pin(handle.hash).into()));
                 // The step was never looked up if it was speculative, but executing it is right.

@@ -6,13 +6,15 @@ use super::recording::CompletedStep;
 use super::running::{History, Interruption};
 use super::{State, Task, Worker};
 use crate::services::Hold;
-use crate::types::{Stop, append_diagnostic, describe_budget_stop};
+use crate::types::Stop;
 use hashfold_model::{
     Abort, Argument, Claim, CodeOrigin, CodeVariant, Completion, Cost, FUEL_PER_CREDIT, Handle,
     Hash, Kind, Limit, Limits, Location, Map, NodeList, Operation, Outcome, PricedExecution,
     Selector, Set, StepRecord, Thunk, Usage, Value, rules,
 };
-use hashfold_scheduler::{Charge, ExecutionMode, Spending, StepResult};
+use hashfold_scheduler::{
+    AbortReason, Charge, ExecutionMode, RetryReason, Spending, StepAbort, StepResult,
+};
 use smallvec::SmallVec;
 use std::sync::{Arc, OnceLock, atomic::Ordering};
 use std::time::Duration;
@@ -217,11 +219,11 @@ impl State {
         tracing::debug!(?ticket, ?stop, "a step stopped without an outcome");
         let result = match stop {
             Stop::Missing(object) => return self.queue.block_step(ticket, object),
-            Stop::Aborted(message) => {
+            Stop::Aborted(abort) => {
                 let price = continuation.tail_call_price + continuation.usage.compute_price();
                 let aborted_price = if task.mode == ExecutionMode::First { price } else { 0 };
                 StepResult::Aborted(
-                    message,
+                    abort,
                     Spending { charges: continuation.charges, aborted_price },
                 )
             }
@@ -230,13 +232,12 @@ impl State {
                 self.timeout_count += 1;
                 StepResult::TimedOut
             }
-            Stop::ExceedsMemory { larger_worker, message } => {
-                StepResult::ExceedsMemory { larger_worker, message }
+            Stop::ExceedsMemory { larger_worker, reason } => {
+                StepResult::ExceedsMemory { larger_worker, reason }
             }
             Stop::DiskFull => StepResult::DiskFull,
             Stop::Faulted => StepResult::Faulted,
-            Stop::Unable => StepResult::Unable,
-            Stop::CompilerFailure(message) => StepResult::CompilerFailure(message),
+            Stop::Unable(reason) => StepResult::Unable(reason),
         };
         self.queue.fail_step(ticket, result);
     }
@@ -272,7 +273,7 @@ impl Worker {
     /// Returns `None` after a tail call that can run at once.
     fn reduce_once(&self, task: &Task, host: &mut NodeHost<'_>) -> Option<Ending> {
         if task.run.cancellation.is_cancelled() {
-            return Some(Ending::Stopped(Stop::Unable));
+            return Some(Ending::Stopped(Stop::Unable(RetryReason::Cancelled)));
         }
         let (operation, values) =
             (host.continuation.operation.clone(), host.continuation.values.clone());
@@ -325,8 +326,8 @@ impl Worker {
                 if !limits.is_unbounded()
                     && task.run.job.thunk_count.fetch_add(1, Ordering::Relaxed) >= thunk_limit
                 {
-                    let message = Limit::ThunkCount(thunk_limit).to_string();
-                    return Some(Ending::Stopped(Stop::Aborted(message)));
+                    let reason = AbortReason::Limit(Limit::ThunkCount(thunk_limit));
+                    return Some(Ending::Stopped(reason.into()));
                 }
                 let is_local = !requires_other_executor(task)
                     && !continuation.is_comparison_due()
@@ -344,28 +345,32 @@ impl Worker {
             }
             (Err(_), Some(ending)) => ending,
             (Err(Abort::Limit(Limit::Fuel(_))), None) if affordable_fuel < fuel => {
-                Ending::Stopped(Stop::Aborted(describe_budget_stop(task.run.context.budget)))
+                let budget = task.run.context.budget.unwrap_or_default();
+                Ending::Stopped(AbortReason::BudgetExhausted { budget }.into())
             }
             (Err(Abort::Limit(limit)), None) => {
-                let message = append_diagnostic(limit, &execution.diagnostic);
-                Ending::Stopped(Stop::Aborted(message))
+                let (reason, diagnostic) = (AbortReason::Limit(limit), execution.diagnostic);
+                Ending::Stopped(Stop::Aborted(StepAbort { reason, diagnostic }))
             }
             (Err(Abort::MissingObject(handle)), None) => {
                 Ending::Suspended(Suspension::Fetch(handle))
             }
-            (Err(abort @ Abort::CompilerFailure(_)), None) => {
-                tracing::warn!(%abort, module = ?continuation.find_procedure(), "cannot execute a step");
-                Ending::Stopped(Stop::CompilerFailure(abort.to_string()))
+            (Err(Abort::CompilerFailure(error)), None) => {
+                tracing::warn!(%error, module = ?continuation.find_procedure(), "the compiler failed");
+                Ending::Stopped(Stop::Unable(RetryReason::CompilerFailure(error)))
             }
             (Err(Abort::DiskFull), None) => {
                 let is_caused_by_job = self.record_disk_shortage(&task.run.job);
-                Ending::Stopped(if is_caused_by_job { Stop::DiskFull } else { Stop::Unable })
+                Ending::Stopped(if is_caused_by_job {
+                    Stop::DiskFull
+                } else {
+                    Stop::Unable(RetryReason::DiskSpace)
+                })
             }
+            (Err(Abort::Cancelled), None) => Ending::Stopped(Stop::Unable(RetryReason::Cancelled)),
             (Err(abort), None) => {
-                if abort != Abort::Cancelled {
-                    tracing::warn!(%abort, "cannot execute a step");
-                }
-                Ending::Stopped(Stop::Unable)
+                tracing::warn!(%abort, "cannot execute a step");
+                Ending::Stopped(Stop::Unable(RetryReason::MachineError))
             }
         })
     }
@@ -452,7 +457,7 @@ impl Worker {
                 self.tasks.spawn(self.clone().resume_when_ready(task, continuation, suspension));
             }
             // An execution that finished before it noticed its interruption is valid.
-            Ending::Stopped(Stop::Unable) => match interruption {
+            Ending::Stopped(stop @ Stop::Unable(_)) => match interruption {
                 Some(Interruption::Hit(hit)) => {
                     tracing::trace!(target: "mechanism", "cancelling hit");
                     state.complete_hit((&task, self.index), Continuation::new(&task), hit)
@@ -467,7 +472,7 @@ impl Worker {
                     }
                 }
                 Some(Interruption::TimedOut) => self.stop_timed_out_step(state, task, continuation),
-                None => state.stop_step(&task, continuation, Stop::Unable),
+                None => state.stop_step(&task, continuation, stop),
             },
             Ending::Stopped(Stop::TimedOut) => self.stop_timed_out_step(state, task, continuation),
             Ending::Stopped(stop) => self.stop_step(state, task, continuation, stop),

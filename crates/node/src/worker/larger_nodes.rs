@@ -8,6 +8,7 @@ use crate::types::Stop;
 use futures::future::join_all;
 use hashfold_model::{Member, MemberRole, NodeIndex};
 use hashfold_replication::Unavailable;
+use hashfold_scheduler::{AbortReason, RetryReason};
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
@@ -84,26 +85,24 @@ impl Worker {
 
     /// Ends the attempt of a step that needs `size_bytes`, which exceeds this node's budget.
     pub(super) async fn refuse_large_step(&self, size_bytes: u64) -> Stop {
-        let message = format!(
-            "the step needs more than the {} bytes of memory that node {} has for all its steps, \
-             and no other node that could execute it has enough; split the step, or give the \
-             nodes more --memory",
-            self.options.step_memory_bytes, self.index
-        );
+        let limit_bytes = self.options.step_memory_bytes;
+        let reason = AbortReason::StepMemory { node: self.index, limit_bytes };
         // Nodes that keep failing must not keep the step waiting.
         let deadline = Instant::now() + SILENCE_TIMEOUT;
         while Instant::now() < deadline {
-            let Some(leader) = self.control.get_status().leader else { return Stop::Unable };
+            let Some(leader) = self.control.get_status().leader else {
+                return Stop::Unable(RetryReason::MachineError);
+            };
             let request = FindLargerWorker { size_bytes };
             match self.transport.call(leader, request, 2 * SURVEY_TIMEOUT).await {
                 Ok(Ok(Some(larger_worker))) => {
-                    return Stop::ExceedsMemory { larger_worker, message };
+                    return Stop::ExceedsMemory { larger_worker, reason };
                 }
                 Ok(Ok(None)) => break,
                 Ok(Err(Unavailable)) => sleep(SURVEY_LIFETIME).await,
-                Err(_) => return Stop::Unable,
+                Err(_) => return Stop::Unable(RetryReason::MachineError),
             }
         }
-        Stop::Aborted(message)
+        reason.into()
     }
 }

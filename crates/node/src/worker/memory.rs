@@ -12,6 +12,7 @@ use super::running::{Phase, RunningExecution, RunningExecutions};
 use super::sharing::{MIN_PROTECTED_TIME, QUANTUM};
 use crate::types::Stop;
 use hashfold_model::{Set, TenantId, UNRESERVED_MEMORY_BYTES};
+use hashfold_scheduler::RetryReason;
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -212,7 +213,7 @@ impl Worker {
             executions.claim_reserved_period(group, start_time.elapsed());
             let waiter = executions.get(group);
             if waiter.is_interrupted() {
-                break Err(Ending::Stopped(Stop::Unable).into());
+                break Err(Ending::Stopped(Stop::Unable(RetryReason::Cancelled)).into());
             }
             // The simulation cannot block an execution.
             if executions.can_reserve(waiter, budget_bytes) || self.tasks.is_simulated() {
@@ -228,7 +229,7 @@ impl Worker {
                     && executions.is_delayed_by_period(waiter, budget_bytes)
                     && self.has_other_worker()
                 {
-                    break Err(Ending::Stopped(Stop::Unable).into());
+                    break Err(Ending::Stopped(Stop::Unable(RetryReason::MemoryContention)).into());
                 }
                 // A resuming execution may take the slot, and may be the one that frees memory.
                 self.wake_slot(&mut state);

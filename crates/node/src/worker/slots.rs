@@ -5,6 +5,7 @@ use super::running::Phase;
 use super::sharing::QUANTUM;
 use super::{State, Task, Worker};
 use crate::types::Stop;
+use hashfold_scheduler::RetryReason;
 use parking_lot::MutexGuard;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -188,7 +189,7 @@ impl Worker {
                 }
             };
             if tokio::time::timeout(duration.min(timeout), wait_for_interruption).await.is_ok() {
-                attempt.ending = Ending::Stopped(Stop::Unable);
+                attempt.ending = Ending::Stopped(Stop::Unable(RetryReason::Cancelled));
             } else if duration > timeout {
                 attempt.ending = Ending::Stopped(Stop::TimedOut);
             }

@@ -182,3 +182,19 @@ async fn node_refuses_a_file_beyond_its_memory() {
     let report = cluster.run_lines(&lines).await;
     assert!(get_error(&report, 0).contains("more than the 17179869184 bytes"), "{report:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn log_that_imitates_the_message_of_a_lost_object_is_an_ordinary_failure() {
+    let mut cluster = Cluster::start(5).await;
+    let arguments = ["exit", "7", "object 00 has no copy left; upload it again"];
+    let step = json!({"name": "failing", "procedure": "toolbox", "args": arguments});
+    let lines = [cluster.upload_module("toolbox").await, step];
+    let (jobs, job) = (&cluster.get_gateway().jobs, hashfold_model::JobId([1; 16]));
+    let description = parse_graph(&lines).encode().into();
+    jobs.submit_job(TENANT, job, description, JobOptions::default()).await.unwrap();
+    let report = cluster.wait_for_report(job).await;
+    assert!(get_error(&report, 0).ends_with(arguments[2]), "{report:?}");
+    let expected_kind = hashfold_node::FailureKind::OwnStep { is_object_lost: false };
+    assert_eq!(report.failure_kinds[&report.outputs[0].computation], expected_kind);
+    jobs.wait_until_accepted(TENANT, job).await.unwrap();
+}

@@ -1,8 +1,8 @@
 //! Executes settled steps again on other nodes.
 
+use super::Progress;
 use super::steps::StepTable;
-use super::{Progress, StepError};
-use crate::WorkerCapacity;
+use crate::{AbortReason, WorkerCapacity};
 use hashfold_model::{CodeVariant, Hash, Map, NodeIndex, NodeList, Outcome, StepIndex, Witness};
 use std::collections::BTreeMap;
 
@@ -195,8 +195,7 @@ impl Progress {
             if !candidates.iter().any(|node| self.checks.allows_node(step, *node))
                 && self.is_check_blocked(step)
             {
-                let message = "only the step's own executor is available to execute it again";
-                self.fail_step(step, StepError::Aborted(message.into()));
+                self.abort_step(step, AbortReason::NoOtherExecutor);
             }
         }
     }

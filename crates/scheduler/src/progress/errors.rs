@@ -1,15 +1,17 @@
 //! Passes aborts and determinism faults on to the steps that depend on them.
 
 use super::{Progress, StepError};
-use hashfold_model::{Hash, Limit, StepIndex};
+use crate::{AbortReason, StepAbort};
+use hashfold_model::{Hash, StepIndex};
 
 impl Progress {
-    pub(super) fn abort_step(&mut self, step: StepIndex, message: &str) {
-        if message.starts_with(Limit::MESSAGE_PREFIX) {
+    pub(super) fn abort_step(&mut self, step: StepIndex, abort: impl Into<StepAbort>) {
+        let StepAbort { reason, diagnostic } = abort.into();
+        if let AbortReason::Limit(_) = reason {
             self.await_logged_inputs(step);
         }
-        let message = self.steps.diagnostic_budget.copy_diagnostic(message);
-        self.fail_step(step, StepError::Aborted(message));
+        let diagnostic = self.steps.diagnostic_budget.copy_diagnostic(&diagnostic);
+        self.fail_step(step, StepError::Aborted(StepAbort { reason, diagnostic }));
     }
 
     pub(super) fn fail_step(&mut self, step: StepIndex, error: StepError) {

@@ -3,7 +3,7 @@
 //! A live value is never evicted, so such a run would wait for itself, and other runs for it.
 
 use super::Progress;
-use crate::Refusal;
+use crate::{AbortReason, Refusal};
 use hashfold_model::{Map, NodeIndex, Set, StepIndex};
 use std::time::Duration;
 
@@ -13,8 +13,6 @@ const FULL_DISK_TIMEOUT: Duration = Duration::from_secs(15);
 const UNABLE_WORKER_TIMEOUT: Duration = Duration::from_secs(300);
 /// A step is not tried on every worker of a large cluster.
 const MAX_FAILED_WORKER_COUNT: usize = 8;
-const FULL_DISK_MESSAGE: &str = "the job's live intermediate results exceed the free disk space of \
-    every node that could execute the step; split the job, or free disk space";
 
 #[derive(Default)]
 pub(super) struct FullDisks {
@@ -75,7 +73,7 @@ impl Progress {
         if self.full_disks.exhaustion_time.is_some_and(|time| now >= time + FULL_DISK_TIMEOUT) {
             for step in steps.drain(..) {
                 if self.steps[step].cause.is_none() {
-                    self.abort_step(step, FULL_DISK_MESSAGE);
+                    self.abort_step(step, AbortReason::DiskSpace);
                 }
             }
         }
@@ -123,7 +121,7 @@ impl Progress {
             || is_repeated && self.attempts.get(step).is_some_and(|a| a.exceeds_small_workers)
             || workers.all(|node| nodes.contains(&node) || refusals.contains_key(&node));
         if is_exhausted && now >= *first_time + FULL_DISK_TIMEOUT {
-            self.abort_step(step, FULL_DISK_MESSAGE);
+            self.abort_step(step, AbortReason::DiskSpace);
         } else {
             self.rotate_step(step, node, is_assignee);
         }

@@ -4,12 +4,10 @@
 
 use super::Progress;
 use super::steps::Availability;
-use crate::{MissingInput, ValueId};
+use crate::{AbortReason, MissingInput, ValueId};
 use hashfold_model::{Edge, Hash, Kind, NodeIndex, Selector, Set, StepIndex};
 use std::{collections::BTreeMap, time::Duration};
 
-/// Ends the error of a step that needs a lost object, and of its dependents.
-pub const LOST_OBJECT_SUFFIX: &str = "has no copy left; upload it again";
 /// Recomputation has not helped a step that misses one object more often. Either a node has a copy
 /// that the step's node cannot get or keep, or the object is stored and out of reach.
 const MAX_IMMEDIATE_RETRY_COUNT: u8 = 3;
@@ -158,8 +156,7 @@ impl Progress {
             let state = &self.steps[step];
             let must_run = self.checks.is_pending(step) || state.is_pending() || state.is_lost();
             if must_run && state.cause.is_none() {
-                let message = format!("object {hash} {LOST_OBJECT_SUFFIX}");
-                self.abort_step(step, &message);
+                self.abort_step(step, AbortReason::ObjectLost(hash));
                 self.needs_replanning = true;
             }
         }

@@ -28,12 +28,10 @@ mod survey;
 #[cfg(test)]
 mod tests;
 
-pub use misses::LOST_OBJECT_SUFFIX;
-
 use crate::WorkerStatus;
 use crate::dispatch::Dispatcher;
 use crate::planner::PlanningState;
-use crate::{Ledger, PlacementPolicy, RunContext, Spending, Topology, ValueId};
+use crate::{Ledger, PlacementPolicy, RunContext, Spending, StepAbort, Topology, ValueId};
 use attempts::Attempts;
 pub use checks::CheckPurpose;
 use checks::Checks;
@@ -53,7 +51,7 @@ pub use survey::{Lender, ValueRequests};
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum StepError {
     Failure { failure: Failure, diagnostic: String },
-    Aborted(String),
+    Aborted(StepAbort),
     DeterminismFault,
 }
 

@@ -1,7 +1,7 @@
 //! Takes the workers' reports of single steps.
 
 use super::{Progress, StepError};
-use crate::{FinishedStep, StepReport, StepResult};
+use crate::{AbortReason, FinishedStep, RetryReason, StepAbort, StepReport, StepResult};
 use hashfold_model::{Evidence, NodeIndex, Outcome, StepIndex};
 use std::time::Duration;
 
@@ -30,11 +30,23 @@ impl Progress {
             }
             StepResult::Faulted => self.fail_step(step, StepError::DeterminismFault),
             StepResult::DiskFull => self.handle_full_disk(node, step, is_assignee),
-            StepResult::Unable => self.handle_unable_worker(node, step, is_assignee),
+            StepResult::Unable(RetryReason::CompilerFailure(diagnostic)) if is_assignee => {
+                let nodes = &mut self.attempts.open_attempt(step).compiler_failures;
+                nodes.insert(node);
+                if nodes.len() >= MAX_COMPILER_FAILURE_COUNT.min(self.dispatcher.worker_count()) {
+                    self.abort_step(
+                        step,
+                        StepAbort { reason: AbortReason::CompilerFailure, diagnostic },
+                    );
+                } else {
+                    self.retry_on_other_node(step, node);
+                }
+            }
+            StepResult::Unable(_) => self.handle_unable_worker(node, step, is_assignee),
             _ if !is_assignee => {}
-            StepResult::Aborted(message, spending) => {
+            StepResult::Aborted(abort, spending) => {
                 self.add_spending(step, spending);
-                self.abort_step(step, &message);
+                self.abort_step(step, abort);
             }
             StepResult::TimedOut => {
                 let attempt = self.attempts.open_attempt(step);
@@ -44,17 +56,8 @@ impl Progress {
                 self.needs_replanning = true;
             }
             StepResult::Missing(missing) => self.handle_missing_input(node, step, missing),
-            StepResult::ExceedsMemory { larger_worker, message } => {
-                self.move_to_larger_worker(step, (node, larger_worker), &message);
-            }
-            StepResult::CompilerFailure(message) => {
-                let nodes = &mut self.attempts.open_attempt(step).compiler_failures;
-                nodes.insert(node);
-                if nodes.len() >= MAX_COMPILER_FAILURE_COUNT.min(self.dispatcher.worker_count()) {
-                    self.abort_step(step, &message);
-                } else {
-                    self.retry_on_other_node(step, node);
-                }
+            StepResult::ExceedsMemory { larger_worker, reason } => {
+                self.move_to_larger_worker(step, (node, larger_worker), reason);
             }
         }
     }
@@ -63,7 +66,7 @@ impl Progress {
         &mut self,
         step: StepIndex,
         (node, larger_worker): (NodeIndex, NodeIndex),
-        message: &str,
+        reason: AbortReason,
     ) {
         let attempt = self.attempts.open_attempt(step);
         (attempt.preferred_worker, attempt.exceeds_small_workers) = (Some(larger_worker), true);
@@ -85,13 +88,9 @@ impl Progress {
             && now >= *first_time + MEMORY_FAILURE_TIMEOUT
         {
             if self.checks.allows_node(step, larger_worker) {
-                return self.abort_step(step, message);
+                return self.abort_step(step, reason);
             }
-            let message = format!(
-                "only node {larger_worker}, which executed the step, has the memory for it, and a \
-                 check needs another node; give a second node as much --memory"
-            );
-            return self.abort_step(step, &message);
+            return self.abort_step(step, AbortReason::CheckMemory { executor: larger_worker });
         } else {
             *failure_count = failure_count.saturating_add(1);
             // The retries must outlast a failed call to `larger_worker`, and the survey that names it.

@@ -5,8 +5,8 @@ use crate::dispatch::Outbox;
 use crate::messages::EDGE_BYTES;
 use crate::planner::PlanningState;
 use crate::{
-    AssignedStep, Assignment, ExecutionMode, KnownValue, Report, Route, ShippedOperation, ValueId,
-    WorkerStatus,
+    AbortReason, AssignedStep, Assignment, ExecutionMode, KnownValue, Report, Route,
+    ShippedOperation, ValueId, WorkerStatus,
 };
 use hashfold_model::{Edge, NodeIndex, NodeList, Operation, Set, StepIndex};
 
@@ -97,12 +97,12 @@ impl Progress {
             let step_bytes = builder.measure_step(&operation, self.graph.get_edges(step));
             remaining_bytes = Some(match remaining_bytes {
                 None if step_bytes > max_bytes => {
-                    let message = format!(
-                        "the step's arguments and inputs take {step_bytes} bytes to describe; \
-                         the limit is {max_bytes}"
-                    );
+                    let reason = AbortReason::OversizedStep {
+                        size_bytes: step_bytes,
+                        limit_bytes: max_bytes,
+                    };
                     self.dispatcher.unassign_step(step, Some(node));
-                    self.abort_step(step, &message);
+                    self.abort_step(step, reason);
                     steps.retain(|step| self.dispatcher.find_worker(*step) == Some(node));
                     continue;
                 }

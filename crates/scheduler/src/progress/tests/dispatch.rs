@@ -50,7 +50,7 @@ fn handovers_that_are_reported_out_of_order_end_at_the_last_receiver() {
 fn abort_that_overtakes_its_handover_is_not_ignored() {
     let mut progress = start_pair();
     let [binding, _] = list_later_bindings(&progress);
-    let abort = StepResult::Aborted("limit".into(), Default::default());
+    let abort = StepResult::Aborted(AbortReason::Limit(Limit::Fuel(1)).into(), Default::default());
     progress.report_step(2, (PRODUCER, binding), abort);
     assert!(progress.is_finished());
 }
@@ -70,7 +70,11 @@ fn step_that_was_handed_to_a_failed_worker_is_planned_again() {
 #[test]
 fn producer_learns_the_new_home_of_its_consumer() {
     let mut progress = start_pair();
-    progress.report_step(1, (CONSUMER, Binding::default()), StepResult::Unable);
+    progress.report_step(
+        1,
+        (CONSUMER, Binding::default()),
+        StepResult::Unable(RetryReason::MachineError),
+    );
     progress.update_plan();
     let home = progress.get_assignee(CONSUMER);
     assert_ne!(home, 1);

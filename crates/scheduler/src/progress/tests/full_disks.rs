@@ -38,12 +38,13 @@ fn measure_abort_time(mut create_result: impl FnMut(NodeIndex, u64) -> StepResul
 
 #[test]
 fn step_is_aborted_after_every_worker_has_waited_for_space() {
-    let abort_time_s =
-        measure_abort_time(
-            |_, elapsed_s| {
-                if elapsed_s < 300 { StepResult::Unable } else { StepResult::DiskFull }
-            },
-        );
+    let abort_time_s = measure_abort_time(|_, elapsed_s| {
+        if elapsed_s < 300 {
+            StepResult::Unable(RetryReason::DiskSpace)
+        } else {
+            StepResult::DiskFull
+        }
+    });
     assert!(matches!(abort_time_s, Some(315..340)), "{abort_time_s:?}");
 }
 
@@ -51,7 +52,11 @@ fn step_is_aborted_after_every_worker_has_waited_for_space() {
 fn worker_that_never_blames_the_job_delays_the_abort_by_five_minutes() {
     for exhausted_node in 0..WORKER_COUNT {
         let abort_time_s = measure_abort_time(|node, _| {
-            if node == exhausted_node { StepResult::Unable } else { StepResult::DiskFull }
+            if node == exhausted_node {
+                StepResult::Unable(RetryReason::DiskSpace)
+            } else {
+                StepResult::DiskFull
+            }
         });
         assert!(matches!(abort_time_s, Some(300..340)), "{abort_time_s:?}");
     }
@@ -62,7 +67,7 @@ fn step_rotates_through_the_workers_with_a_delay_while_none_blames_the_job() {
     let mut execution_counts = [0; WORKER_COUNT as usize];
     let abort_time_s = measure_abort_time(|node, _| {
         execution_counts[node as usize] += 1;
-        StepResult::Unable
+        StepResult::Unable(RetryReason::DiskSpace)
     });
     assert_eq!(abort_time_s, None);
     assert!(
@@ -84,7 +89,11 @@ fn refusals_that_precede_the_reports_neither_double_the_delay_nor_stop_the_rotat
         progress.set_time(failure_time);
         progress.record_refusal(node, Some(Refusal::DiskFull { is_caused_by_job: false }));
         progress.handle_assignment_reply(node, None);
-        progress.report_step(node, (STEP, Binding::default()), StepResult::Unable);
+        progress.report_step(
+            node,
+            (STEP, Binding::default()),
+            StepResult::Unable(RetryReason::DiskSpace),
+        );
         wait_for_assignment(&mut progress);
         let delay = progress.dispatcher.now - failure_time;
         assert!(delay <= Duration::from_secs(2), "{delay:?}");

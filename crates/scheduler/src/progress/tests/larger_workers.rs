@@ -27,7 +27,10 @@ fn start_single_step() -> Progress {
 }
 
 fn create_refusal(larger_worker: NodeIndex) -> StepResult {
-    StepResult::ExceedsMemory { larger_worker, message: "too large".into() }
+    StepResult::ExceedsMemory {
+        larger_worker,
+        reason: AbortReason::StepMemory { node: 0, limit_bytes: 0 },
+    }
 }
 
 /// Names a larger worker that the run cannot use, for about 200 s.
@@ -37,7 +40,7 @@ fn refuse_until_aborted(progress: &mut Progress) -> bool {
 
 #[test]
 fn step_returns_to_the_larger_worker_after_each_retry_elsewhere() {
-    for result in [StepResult::Unable, StepResult::TimedOut] {
+    for result in [StepResult::Unable(RetryReason::MachineError), StepResult::TimedOut] {
         let mut progress = start_single_step();
         let larger_worker = progress.get_assignee(STEP);
         for _ in 0..20 {

@@ -10,11 +10,11 @@ mod sizes;
 mod worker_losses;
 
 use super::Progress;
-use crate::{Binding, WorkerCapacity, WorkerStatus};
+use crate::{AbortReason, Binding, RetryReason, WorkerCapacity, WorkerStatus};
 use crate::{FinishedStep, PlacementPolicy, Report, RunContext, StepReport, StepResult};
 use hashfold_model::{
-    Application, Edge, GraphBuilder, Handle, JobId, Kind, Limits, Location, NodeIndex, Operation,
-    Outcome, StepIndex, TenantId,
+    Application, Edge, GraphBuilder, Handle, JobId, Kind, Limit, Limits, Location, NodeIndex,
+    Operation, Outcome, StepIndex, TenantId,
 };
 use std::{sync::Arc, time::Duration};
 

@@ -1,7 +1,7 @@
 //! Bounds on a run's messages, and on the text that its coordinator keeps.
 
 use super::*;
-use crate::{StepError, StepResolution};
+use crate::{StepAbort, StepError, StepResolution};
 use hashfold_model::{Failure, wire};
 
 const MAX_ASSIGNMENT_BYTES: u64 = 100_000;
@@ -42,11 +42,12 @@ fn step_that_exceeds_a_message_alone_is_aborted_and_others_are_assigned() {
     let mut progress = scenario.start_run(1);
     assert_eq!(take_assigned_steps(&mut progress), [first, last]);
     for step in [oversized, consumer] {
-        let StepResolution::Error { error: StepError::Aborted(message), .. } =
+        let StepResolution::Error { error: StepError::Aborted(abort), .. } =
             progress.get_resolution(step)
         else {
             panic!("step {step} is not aborted");
         };
+        let message = abort.reason.to_string();
         assert!(message.ends_with("the limit is 100000"), "{message}");
     }
     [first, last].into_iter().for_each(|step| progress.report_execution(0, step));
@@ -88,11 +89,15 @@ fn coordinator_keeps_a_bounded_total_of_the_logs_of_failed_and_aborted_steps() {
         };
         let result = match step % 2 {
             0 => StepResult::Finished(finished),
-            _ => StepResult::Aborted(log.clone(), Default::default()),
+            _ => StepResult::Aborted(
+                StepAbort { reason: AbortReason::Limit(Limit::Fuel(1)), diagnostic: log.clone() },
+                Default::default(),
+            ),
         };
         progress.report_step(0, (step, Binding::default()), result);
         kept_bytes += match &progress.steps.errors[&step] {
-            StepError::Failure { diagnostic: text, .. } | StepError::Aborted(text) => text.len(),
+            StepError::Failure { diagnostic: text, .. }
+            | StepError::Aborted(StepAbort { diagnostic: text, .. }) => text.len(),
             StepError::DeterminismFault => panic!("step {step} has a fault"),
         };
     }
