@@ -2,7 +2,7 @@
 # Usage: python/check.sh [PYTEST_ARGUMENT...]
 #
 # Installs the package into target/python-venv as a user would, lints and type-checks all Python in
-# the repository, and runs the tests. The S3 tests are skipped unless rclone is on PATH.
+# the repository, and runs the tests. The S3 tests are skipped unless rclone and weed are on PATH.
 set -euo pipefail
 cd "$(dirname "$(realpath "$0")")/.."
 trap wait EXIT

@@ -9,7 +9,9 @@ from hashfold.arrays.results import read_result
 from hashfold.client import Client, Job, JobStatus, Result
 from hashfold.cluster import LocalCluster
 from hashfold.errors import (
+    ConcurrentWriteError,
     DeterminismFaultError,
+    ExistingStoreError,
     FilePermissionError,
     ForbiddenError,
     HashfoldError,
@@ -30,7 +32,9 @@ from hashfold.graph import Graph, Node
 __all__ = [
     "KERNELS_HASH",
     "Client",
+    "ConcurrentWriteError",
     "DeterminismFaultError",
+    "ExistingStoreError",
     "FilePermissionError",
     "ForbiddenError",
     "Graph",

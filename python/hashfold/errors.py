@@ -17,6 +17,14 @@ class UnknownObjectsError(InvalidInputError):
     """A graph names a hash that the tenant has not stored, or has removed."""
 
 
+class ExistingStoreError(InvalidInputError, FileExistsError):
+    """A write would change a plain Zarr store in a bucket, which is written only once."""
+
+
+class ConcurrentWriteError(HashfoldError):
+    """A write changed nothing, because another writer has changed what it depends on."""
+
+
 class UnavailableError(HashfoldError):
     """The cluster is unreachable or overloaded. The call is safe to repeat."""
 

@@ -3,25 +3,20 @@
 import contextlib
 import contextvars
 import errno
-import fcntl
 import itertools
 import shutil
-import signal
 import threading
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-import fsspec
 import hashfold
-import numcodecs
 import numpy as np
 import pytest
 import test_output
 import xarray as xr
-import zarr
-from hashfold.arrays.output import staged_object_store, staging, transactions, zarr_output
+from hashfold.arrays.output import staging, transactions, zarr_output
 from test_output import (
     CHUNK_ENCODING,
     SERIES,
@@ -108,6 +103,7 @@ def read_chunk_versions(path: str) -> set[str]:
     return versions
 
 
+@pytest.mark.parametrize("store", ["directory"], indirect=True)
 @pytest.mark.parametrize("compressors", ["auto", None])
 @pytest.mark.parametrize("name", WRITES)
 def test_killed_write_without_an_atomic_step_leaves_no_mix(
@@ -224,6 +220,7 @@ def test_pattern_omits_a_file_that_a_killed_write_did_not_add(
     assert {hashfold.open_dataset(copy / "*.nc").sizes["time"] for copy in copies} == {1, 3}
 
 
+@pytest.mark.parametrize("store", ["directory"], indirect=True)
 def test_placeholders_keep_the_earlier_chunks_through_repeated_failures(
     lazy: xr.Dataset, store: str, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -295,133 +292,6 @@ def test_output_lock_has_one_holder_and_leaves_no_file(tmp_path: Path) -> None:
     assert not list(tmp_path.iterdir())
 
 
-def interrupt_each_change(store: str, write_store: Callable[[], Any]) -> Iterator[None]:
-    """Yields in each state that a killed `write_store` leaves. The last write succeeds."""
-    files = read_files(store)
-    for index in itertools.count():
-        restore_files(store, files)
-        with (
-            fail_changes(index, is_permanent=True) as failed_indexes,
-            contextlib.suppress(hashfold.HashfoldError),
-        ):
-            write_store()
-        if not failed_indexes:
-            return
-        yield
-
-
-def read_offsets(actual: Any, earlier: xr.DataArray) -> set[float]:
-    """The differences from `earlier`, in the elements of `actual` that can be read."""
-    offsets = set()
-    for index in np.ndindex(earlier.shape):
-        with contextlib.suppress(RuntimeError, ValueError):
-            offsets.add(float(actual[index]) - float(earlier[index]))
-    return offsets
-
-
-@pytest.mark.parametrize("store", ["object store"], indirect=True)
-@pytest.mark.parametrize("is_lazy", [False, True])
-@pytest.mark.parametrize("offset", [0, 1])
-def test_killed_append_leaves_one_version_of_a_static_variable(
-    lazy: xr.Dataset, store: str, is_lazy: bool, offset: int
-) -> None:
-    # The first chunk holds only the fill value, so it is absent.
-    mask = SERIES.tas.min("time").astype("int32")
-    encoding = {"mask": {"chunks": (1,)}}
-    SERIES[["tas"]].isel(time=slice(4)).assign(mask=mask).to_zarr(store, encoding=encoding)
-    # Another writer encodes equal values to other bytes.
-    with fsspec.open(f"{store}/mask/c/1", "wb") as file:
-        file.write(numcodecs.Zstd(checksum=True).encode(mask.values[1:]))
-    new_mask = (lazy if is_lazy else SERIES).tas.min("time").astype("int32") + offset
-
-    def append_steps() -> None:
-        lazy[["tas"]].isel(time=[4, 5]).assign(mask=new_mask).to_zarr(store, append_dim="time")
-
-    for _ in interrupt_each_change(store, append_steps):
-        assert len(read_offsets(xr.open_dataset(store, engine="zarr")["mask"], mask)) <= 1
-        if offset == 0:
-            xr.testing.assert_equal(load_store(store)["mask"], mask)
-        # The append is refused if only the consolidated metadata was left to write.
-        with contextlib.suppress(hashfold.InvalidInputError):
-            append_steps()
-        expected = SERIES[["tas"]].assign(mask=mask + offset)
-        xr.testing.assert_equal(load_store(store, consolidated=False), expected)
-
-
-@pytest.mark.parametrize("store", ["object store"], indirect=True)
-def test_killed_second_rewrite_gives_the_first_reader_no_fill_values(
-    lazy: xr.Dataset, store: str
-) -> None:
-    SERIES.tas.to_zarr(store)
-    reader = xr.open_dataset(store, engine="zarr", cache=False)
-    (lazy.tas + 1).to_zarr(store, mode="w")
-    for _ in interrupt_each_change(store, lambda: (lazy.tas + 2).to_zarr(store, mode="w")):
-        assert read_offsets(reader.tas, SERIES.tas) <= {2}
-
-
-@pytest.mark.parametrize("store", ["object store"], indirect=True)
-@pytest.mark.parametrize("encoding", [{"chunks": (1,)}, {"chunks": (1,), "shards": (2,)}])
-@pytest.mark.parametrize("dtype", ["datetime64[ns]", "object"])
-def test_killed_append_of_static_dates_or_objects_is_repeated(
-    lazy: xr.Dataset, store: str, dtype: str, encoding: Any
-) -> None:
-    earlier, new = (
-        np.array([f"{year}-01-0{day}" for day in range(1, 5)], dtype) for year in (2000, 2001)
-    )
-    first = SERIES[["tas"]].isel(time=slice(4)).assign(start=("site", earlier))
-    first.to_zarr(store, encoding={"start": encoding})
-    earlier_values = zarr.open_array(f"{store}/start", mode="r")[:]
-
-    def append_steps() -> None:
-        appended = lazy[["tas"]].isel(time=[4, 5]).assign(start=("site", new))
-        appended.to_zarr(store, append_dim="time")
-
-    for _ in interrupt_each_change(store, append_steps):
-        array, versions = zarr.open_array(f"{store}/start", mode="r"), set()
-        for index, value in enumerate(np.asarray(earlier_values)):
-            with contextlib.suppress(RuntimeError, ValueError):
-                versions.add(bool(array[index] == value))
-        assert len(versions) <= 1
-        with contextlib.suppress(hashfold.InvalidInputError):
-            append_steps()
-        expected = SERIES[["tas"]].assign(start=("site", new))
-        xr.testing.assert_equal(load_store(store, consolidated=False), expected)
-
-
-@pytest.mark.parametrize("store", ["object store"], indirect=True)
-@pytest.mark.parametrize("zarr_format", [2, 3])
-@pytest.mark.parametrize(("suffix", "group"), [("/a", None), ("", "a")])
-def test_killed_rewrite_of_a_group_leaves_one_version_for_the_root(
-    lazy: xr.Dataset, store: str, zarr_format: int, suffix: str, group: Any
-) -> None:
-    def create_dataset(data: xr.Dataset, offset: int) -> xr.Dataset:
-        # The keys of a scalar have no separator. The first chunk of `counts` is absent at first.
-        variables = {"counts": (data.tas[:4] // 4).astype("int32"), "total": data.tas.sum()}
-        return xr.Dataset(variables).drop_vars(["time", "x"]) + offset
-
-    def write_group(offset: int, url: str, **options: Any) -> None:
-        encoding = {"counts": {"chunks": (2, 2)}}
-        options |= {"mode": "w", "zarr_format": zarr_format, "encoding": encoding}
-        create_dataset(lazy, offset).to_zarr(url, **options)
-
-    earlier = create_dataset(SERIES, 0)
-    # The second write gives the arrays the separator that is not the default.
-    for _ in range(2):
-        write_group(0, store, group="a")
-    separator = "." if zarr_format == 3 else "/"
-    first_key = separator.join(["c", "0", "0"] if zarr_format == 3 else ["0", "0"])
-    fsspec.filesystem("memory").rm(f"{store}/a/counts/{first_key}")
-    for _ in interrupt_each_change(store, lambda: write_group(1, store + suffix, group=group)):
-        root = zarr.open_group(store, mode="r", use_consolidated=True if suffix else None)
-        # Only a write by the root's URL removes its consolidated metadata, and then the arrays.
-        is_consolidated = root.metadata.consolidated_metadata is not None
-        names = [name for name in earlier if is_consolidated or f"a/{name}" in root]
-        offsets = [read_offsets(root[f"a/{name}"], earlier[name]) for name in names]
-        assert set().union(*offsets) in (set(), {0}, {1})
-        write_group(1, store + suffix, group=group)
-        xr.testing.assert_equal(load_store(store, group="a", consolidated=True), earlier + 1)
-
-
 @pytest.mark.parametrize("store", ["object store"], indirect=True)
 @pytest.mark.parametrize("zarr_format", [2, 3])
 def test_other_writes_are_right_after_each_rewrite(
@@ -430,7 +300,7 @@ def test_other_writes_are_right_after_each_rewrite(
     options: Any = {"mode": "w", "zarr_format": zarr_format, "encoding": CHUNK_ENCODING}
     lazy.to_zarr(store, **options)
     for _ in range(3):
-        # The later writes omit chunks of fill values, whose keys were placeholders.
+        # The later writes omit chunks of fill values.
         lazy.isel(time=slice(2)).to_zarr(store, **options)
         (SERIES.isel(time=slice(2, 6)) * np.nan).to_zarr(store, append_dim="time")
         SERIES.isel(time=[2]).drop_vars("x").to_zarr(store, region="auto")
@@ -440,118 +310,3 @@ def test_other_writes_are_right_after_each_rewrite(
         xr.testing.assert_equal(hashfold.open_dataset(store).compute(), expected)
         SERIES.isel(time=[4, 5]).drop_vars("x").to_zarr(store, region="auto")
         xr.testing.assert_equal(load_store(store), SERIES)
-
-
-def check_single_version(store: str, group: str | None) -> None:
-    """Each reader gets an error, or all of `SERIES` with one offset."""
-    readers: list[Callable[[], Any]] = [
-        lambda: load_store(store, group=group),
-        lambda: load_store(store, group=group, consolidated=False),
-        lambda: hashfold.open_dataset(store, group=group).compute(),
-    ]
-    for read_store in readers:
-        with contextlib.suppress(FileNotFoundError, KeyError, ValueError, RuntimeError):
-            stored = read_store()
-            assert any(stored.equals(SERIES + offset) for offset in range(3))
-
-
-@pytest.mark.parametrize("store", ["object store"], indirect=True)
-@pytest.mark.parametrize("zarr_format", [2, 3])
-@pytest.mark.parametrize("group", [None, "a"])
-def test_killed_rewrite_and_its_killed_repetition_leave_one_version(
-    lazy: xr.Dataset, store: str, monkeypatch: pytest.MonkeyPatch, zarr_format: int, group: Any
-) -> None:
-    def refuse_commit(_: Any) -> None:
-        raise hashfold.UnavailableError("injected failure")
-
-    options: Any = {"mode": "w", "zarr_format": zarr_format, "group": group}
-    lazy.to_zarr(store, **options)
-    for _ in interrupt_each_change(store, lambda: (lazy + 1).to_zarr(store, **options)):
-        check_single_version(store, group)
-        with monkeypatch.context() as patch:
-            patch.setattr(zarr_output.ZarrWriter, "finish_writes", refuse_commit)
-            with pytest.raises(hashfold.UnavailableError):
-                (lazy + 2).to_zarr(store, **options)
-        check_single_version(store, group)
-    xr.testing.assert_equal(load_store(store, group=group, consolidated=True), SERIES + 1)
-
-
-@pytest.mark.parametrize("store", ["object store"], indirect=True)
-@pytest.mark.parametrize("mode", ["w", "w-", None])
-def test_failed_write_keeps_the_chunks_of_a_concurrent_one(
-    lazy: xr.Dataset, store: str, monkeypatch: pytest.MonkeyPatch, mode: Any
-) -> None:
-    finish_writes, flock = zarr_output.ZarrWriter.finish_writes, fcntl.flock
-    is_blocked_or_done, futures = threading.Event(), []
-
-    def report_blocked_lock(stream: Any, operation: int) -> None:
-        try:
-            flock(stream, operation | fcntl.LOCK_NB)
-        except BlockingIOError:
-            is_blocked_or_done.set()
-            flock(stream, operation)
-
-    def fail_after_other_write(_: Any) -> None:
-        monkeypatch.setattr(zarr_output.ZarrWriter, "finish_writes", finish_writes)
-        futures.append(pool.submit(lambda: (lazy + 1).to_zarr(store, mode=mode)))
-        futures[0].add_done_callback(lambda _: is_blocked_or_done.set())
-        assert is_blocked_or_done.wait(timeout=300)
-        raise hashfold.UnavailableError("injected failure")
-
-    if mode == "w":
-        lazy.to_zarr(store)
-    monkeypatch.setattr(fcntl, "flock", report_blocked_lock)
-    monkeypatch.setattr(zarr_output.ZarrWriter, "finish_writes", fail_after_other_write)
-    with ThreadPoolExecutor(1) as pool, pytest.raises(hashfold.UnavailableError):
-        (lazy + 2).to_zarr(store, mode=mode)
-    futures[0].result()
-    xr.testing.assert_equal(load_store(store), SERIES + 1)
-
-
-@pytest.mark.parametrize("store", ["object store"], indirect=True)
-@pytest.mark.parametrize("is_failing", [False, True])
-def test_termination_signal_waits_for_the_metadata_of_a_rewrite(
-    lazy: xr.Dataset, store: str, monkeypatch: pytest.MonkeyPatch, is_failing: bool
-) -> None:
-    states, publish_keys = [], staged_object_store.StagedObjectStore._publish_keys
-
-    def signal_and_publish(staged_store: Any, keys: Any) -> None:
-        if "zarr.json" in keys:
-            signal.raise_signal(signal.SIGTERM)
-            if is_failing:
-                raise hashfold.UnavailableError("injected failure")
-        publish_keys(staged_store, keys)
-
-    lazy.to_zarr(store)
-    monkeypatch.setattr(staged_object_store.StagedObjectStore, "_publish_keys", signal_and_publish)
-    handler = signal.signal(signal.SIGTERM, lambda *_: states.append(load_store(store)))
-    try:
-        with contextlib.suppress(hashfold.UnavailableError):
-            (lazy + 1).to_zarr(store, mode="w")
-    finally:
-        signal.signal(signal.SIGTERM, handler)
-    assert len(states) == 1
-    xr.testing.assert_equal(states[0], SERIES if is_failing else SERIES + 1)
-
-
-@pytest.mark.parametrize("store", ["object store"], indirect=True)
-def test_interrupted_rewrite_deletes_the_chunks_of_a_removed_variable(
-    lazy: xr.Dataset, store: str, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    publish_keys = staged_object_store.StagedObjectStore._publish_keys
-
-    def signal_and_publish(staged_store: Any, keys: Any) -> None:
-        if "zarr.json" in keys:
-            signal.raise_signal(signal.SIGINT)
-        publish_keys(staged_store, keys)
-
-    lazy.assign(removed=("cell", [1.0, 2.0])).to_zarr(store)
-    monkeypatch.setattr(staged_object_store.StagedObjectStore, "_publish_keys", signal_and_publish)
-    handler = signal.signal(signal.SIGINT, signal.default_int_handler)
-    try:
-        with pytest.raises(KeyboardInterrupt):
-            (lazy + 1).to_zarr(store, mode="w")
-    finally:
-        signal.signal(signal.SIGINT, handler)
-    filesystem, path = fsspec.url_to_fs(store)
-    assert [key for key in filesystem.find(path) if "/removed/" in key] == []

@@ -1,69 +1,29 @@
 """Opens datasets on a real S3 server on loopback: `rclone serve s3`, from rclone 1.65 or later."""
 
-import contextlib
-import os
+import itertools
 import shutil
-import socket
-import subprocess
-import time
 from collections.abc import Iterator
 from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
 
 import hashfold
+import numcodecs
 import pytest
 import s3fs
 import xarray as xr
-from hashfold import _native
 from hashfold.arrays import remote
-from hashfold.arrays.output import staged_object_store, zarr_output
+from hashfold.arrays.output import export
+from s3_servers import serve_bucket, wait_for_cache_expiry
 from support import create_dataset
+from zarr.codecs import GzipCodec
+from zarr.storage import FsspecStore, WrapperStore
 
 pytestmark = [
     pytest.mark.usefixtures("cluster"),
     pytest.mark.skipif(not shutil.which("rclone"), reason="rclone is not on PATH"),
     pytest.mark.xdist_group("buckets"),
 ]
-
-START_TIMEOUT_SECONDS = 30
-# With 0, rclone expires its cache in a busy loop, which starves requests.
-DIRECTORY_CACHE_SECONDS = 0.1
-
-
-def wait_for_cache_expiry() -> None:
-    """Returns once the server shows the earlier changes to its files."""
-    time.sleep(DIRECTORY_CACHE_SECONDS)
-
-
-def wait_until_listening(server: subprocess.Popen[bytes], port: int) -> None:
-    deadline = time.monotonic() + START_TIMEOUT_SECONDS
-    while server.poll() is None and time.monotonic() < deadline:
-        with socket.socket() as probe:
-            if probe.connect_ex(("127.0.0.1", port)) == 0:
-                return
-        time.sleep(0.05)
-    pytest.fail(f"rclone does not listen on port {port}; its exit status is {server.poll()}")
-
-
-@contextlib.contextmanager
-def serve_bucket(root: Path) -> Iterator[tuple[str, Path]]:
-    """Yields the endpoint, and the directory of `s3://bucket`."""
-    (root / "bucket").mkdir()
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        port = listener.getsockname()[1]
-    options = [
-        f"--addr=127.0.0.1:{port}",
-        "--auth-key=test,test",
-        f"--dir-cache-time={DIRECTORY_CACHE_SECONDS}s",
-        "--config=",
-    ]
-    with subprocess.Popen(["rclone", "serve", "s3", root, *options]) as process:
-        try:
-            wait_until_listening(process, port)
-            yield f"http://127.0.0.1:{port}", root / "bucket"
-        finally:
-            process.kill()
 
 
 @pytest.fixture(scope="module")
@@ -145,12 +105,8 @@ def test_nodes_write_zarr_chunks(
 
     def write_results(data: xr.Dataset, store: Any, **options: Any) -> None:
         results = data.assign(packed=data.tas, is_hot=data.tas > 290, peak=data.tas.max())
-        results[["peak"]].to_zarr(store, group="night", zarr_format=zarr_format, **options)
-        results = results.drop_vars("peak")
-        results.isel(time=[0, 1, 2, 3]).chunk(time=2).to_zarr(
-            store, mode="a", group="night", encoding=encoding, **options
-        )
-        results.isel(time=[4, 5]).to_zarr(store, group="night", append_dim="time", **options)
+        results = results.chunk(time=2)
+        results.to_zarr(store, group="night", zarr_format=zarr_format, encoding=encoding, **options)
 
     write_results(eager, bucket / "expected")
     with monkeypatch.context() as patch:
@@ -223,46 +179,82 @@ def test_object_that_changed_after_opening_is_an_error(
         dataset.compute()
 
 
-@pytest.mark.parametrize("zarr_format", [2, 3])
-@pytest.mark.parametrize("options", [{"mode": "w"}, {"append_dim": "time"}])
-def test_failed_write_by_the_nodes_is_safe_to_repeat(
+def read_files(directory: Path) -> dict[Path, bytes]:
+    return {path: path.read_bytes() for path in directory.rglob("*") if path.is_file()}
+
+
+@pytest.mark.parametrize(
+    ("zarr_format", "encoding"),
+    [
+        (2, {}),
+        (3, {}),
+        (3, {"chunks": (1, 6, 20), "shards": (4, 6, 20), "compressors": GzipCodec()}),
+    ],
+)
+def test_interrupted_export_does_not_open_and_only_its_repetition_finishes_it(
     bucket: Path,
     storage_options: dict[str, Any],
     monkeypatch: pytest.MonkeyPatch,
-    options: dict[str, Any],
     zarr_format: int,
+    encoding: Any,
 ) -> None:
     eager = write_netcdf_files(bucket, 5)
-    lazy = hashfold.open_dataset("s3://bucket/*.nc", storage_options=storage_options).chunk(time=1)
-    common: dict[str, Any] = {"store": "s3://bucket/out", "storage_options": storage_options}
-    common["zarr_format"] = zarr_format
-    lazy.isel(time=slice(3)).to_zarr(**common)
-    connect_bucket = zarr_output.ZarrWriter._connect_bucket
+    lazy = hashfold.open_dataset("s3://bucket/*.nc", storage_options=storage_options)
+    common: Any = {"store": "s3://bucket/out", "storage_options": storage_options}
+    gzip = {"compressors": GzipCodec() if zarr_format == 3 else numcodecs.GZip()}
+    common |= {"zarr_format": zarr_format, "encoding": {"tas": encoding, "lat": gzip}}
+    write_files, clock = export.ExportStore.write_files, itertools.count()
+    # gzip records the time, which a repetition must not take for other contents.
+    monkeypatch.setattr("gzip.time", SimpleNamespace(time=lambda: next(clock)))
 
-    def connect_failing_bucket(writer: zarr_output.ZarrWriter) -> Any:
-        connection = connect_bucket(writer)
-
-        def write_first_object(objects: list[Any]) -> None:
-            connection.write_objects(objects[:1])
-            raise hashfold.UnavailableError("injected failure")
-
-        return SimpleNamespace(
-            describe_object=connection.describe_object, write_objects=write_first_object
-        )
+    def write_some_files(store: export.ExportStore, names: list[str]) -> None:
+        write_files(store, names[:-3])
+        raise hashfold.UnavailableError("injected failure")
 
     with monkeypatch.context() as patch:
-        patch.setattr(zarr_output.ZarrWriter, "_connect_bucket", connect_failing_bucket)
-        # As for a killed client.
-        patch.setattr(staged_object_store.StagedObjectStore, "_undo_changes", lambda _: None)
+        patch.setattr(export.ExportStore, "write_files", write_some_files)
         with pytest.raises(hashfold.UnavailableError):
-            lazy.isel(time=slice(3, 6)).to_zarr(**common, **options)
-    written = xr.load_dataset(bucket / "out", engine="zarr")
-    xr.testing.assert_equal(written, eager.isel(time=slice(3)))
-    lazy.isel(time=slice(3, 6)).to_zarr(**common, **options)
-    expected = eager if "append_dim" in options else eager.isel(time=slice(3, 6))
-    xr.testing.assert_equal(xr.load_dataset(bucket / "out", engine="zarr"), expected)
+            lazy.to_zarr(**common)
+    with pytest.raises(FileNotFoundError):
+        xr.open_zarr(bucket / "out")
+    partial_files = read_files(bucket)
+    assert any("tas" in path.parts for path in partial_files)
+    with pytest.raises(hashfold.ExistingStoreError, match="other contents"):
+        (lazy + 1).to_zarr(**common, mode="w")
+    assert read_files(bucket) == partial_files
+    for _ in range(2):
+        lazy.to_zarr(**common)
+        assert partial_files.items() <= read_files(bucket).items()
+        xr.testing.assert_equal(xr.load_dataset(bucket / "out", engine="zarr"), eager)
     reopened = hashfold.open_dataset("s3://bucket/out", storage_options=storage_options)
-    xr.testing.assert_equal(reopened.compute(), expected)
+    xr.testing.assert_equal(reopened.compute(), eager)
+
+
+@pytest.mark.parametrize("is_foreign", [False, True])
+@pytest.mark.parametrize("zarr_format", [2, 3])
+def test_existing_store_is_never_changed(
+    bucket: Path, storage_options: dict[str, Any], zarr_format: int, is_foreign: bool
+) -> None:
+    eager, url = write_netcdf_files(bucket, 6), "s3://bucket/out"
+    lazy = hashfold.open_dataset("s3://bucket/*.nc", storage_options=storage_options)
+    common: Any = {"storage_options": storage_options, "zarr_format": zarr_format}
+    (eager if is_foreign else lazy).to_zarr(url, group="a", **common)
+    earlier_files, reader = read_files(bucket), xr.open_zarr(url, group="a", **common)
+    computed = (lazy + 1).compute()
+    calls: list[Any] = [{"mode": mode} for mode in (None, "w", "w-", "a", "a-", "r+")]
+    calls += [{"append_dim": "time"}, {"region": "auto"}, {"group": "b"}]
+    calls += [{"store": f"{url}/a", "group": None, "mode": "w"}, {"mode": "w", "compute": False}]
+    file_system = s3fs.S3FileSystem(**storage_options)
+    store = FsspecStore.from_url(url, storage_options)
+    for item in (file_system.get_mapper(url), store, WrapperStore(store)):
+        calls.append({"store": item, "storage_options": None, "mode": "w"})
+    calls += [{"store": "s3a://bucket/out/", "mode": "w"}]
+    for dataset in (lazy + 1, computed.assign(other=eager.tas.chunk())):
+        for options in calls:
+            with pytest.raises(hashfold.ExistingStoreError, match=r"to_zarr\(session\.store"):
+                dataset.to_zarr(**{"store": url, "group": "a"} | common | options)
+    assert read_files(bucket) == earlier_files
+    xr.testing.assert_equal(reader, eager)
 
 
 def test_store_that_s3fs_reopens_has_its_new_variable(
@@ -274,126 +266,6 @@ def test_store_that_s3fs_reopens_has_its_new_variable(
         wait_for_cache_expiry()
         dataset = hashfold.open_dataset("s3://bucket/store", storage_options=options)
         assert sorted(map(str, dataset)) == names
-
-
-@pytest.mark.parametrize("zarr_format", [2, 3])
-@pytest.mark.parametrize(
-    ("suffix", "options"), [("/a", {}), ("", {"group": "a", "consolidated": False})]
-)
-def test_rewritten_group_is_read_by_earlier_consolidated_metadata(
-    bucket: Path, storage_options: dict[str, Any], zarr_format: int, suffix: str, options: Any
-) -> None:
-    eager = write_netcdf_files(bucket, 6)
-    lazy = hashfold.open_dataset("s3://bucket/*.nc", storage_options=storage_options)
-    common: Any = {"storage_options": storage_options, "zarr_format": zarr_format}
-    lazy.to_zarr("s3://bucket/out", group="a", **common)
-    (lazy + 1).to_zarr(f"s3://bucket/out{suffix}", mode="w", **common, **options)
-    tree = xr.load_datatree(bucket / "out", engine="zarr", consolidated=True)
-    xr.testing.assert_equal(tree["a"].to_dataset(), eager + 1)
-
-
-@pytest.mark.parametrize(
-    ("zarr_format", "encoding"),
-    [(2, {}), (2, {"compressors": None}), (3, {"chunks": (1, 1, 1), "shards": (2, 2, 2)})],
-)
-def test_rewritten_group_keeps_the_layout_that_the_root_describes(
-    bucket: Path, storage_options: dict[str, Any], zarr_format: int, encoding: Any
-) -> None:
-    eager = write_netcdf_files(bucket, 8).drop_encoding()
-    lazy = hashfold.open_dataset("s3://bucket/*.nc", storage_options=storage_options)
-    common: Any = {"storage_options": storage_options, "zarr_format": zarr_format}
-    eager.to_zarr("s3://bucket/out", group="a", encoding={"tas": encoding}, **common)
-    (lazy.drop_encoding() + 1).to_zarr("s3://bucket/out/a", mode="w", **common)
-    stored = xr.load_dataset(bucket / "out", engine="zarr", group="a", consolidated=True)
-    xr.testing.assert_equal(stored, eager + 1)
-
-
-@pytest.mark.parametrize(
-    ("zarr_format", "encoding"),
-    [(2, {}), (3, {"compressors": None}), (3, {"chunks": (1, 1, 1), "shards": (2, 2, 2)})],
-)
-def test_reader_of_a_replaced_store_gets_an_error(
-    bucket: Path, storage_options: dict[str, Any], zarr_format: int, encoding: Any
-) -> None:
-    eager, url = write_netcdf_files(bucket, 7), "s3://bucket/out"
-    lazy = hashfold.open_dataset("s3://bucket/*.nc", storage_options=storage_options)
-    common: Any = {"storage_options": storage_options, "zarr_format": zarr_format, "mode": "w"}
-    lazy.to_zarr(url, encoding={"tas": encoding}, **common)
-    # The second rewrite has fewer dimensions than the placeholders with its separator.
-    for selection in ({}, {"time": 0}, {"time": 1}):
-        reader = xr.open_zarr(url, storage_options=storage_options)
-        (lazy.isel(selection, drop=True) + 1).to_zarr(url, **common)
-        with pytest.raises((OSError, RuntimeError, ValueError)):
-            reader.tas.load()
-        reopened = hashfold.open_dataset(url, storage_options=storage_options)
-        xr.testing.assert_equal(reopened.compute(), eager.isel(selection, drop=True) + 1)
-
-
-def create_write_marker(endpoint: str) -> Path:
-    """The marker of an interrupted write to `s3://bucket`. A wait for its leases removes it."""
-    name = _native.hash_blob(f"{endpoint} bucket".encode())
-    marker = Path(os.environ["XDG_CACHE_HOME"], "hashfold/buckets/writes", name, "marker")
-    marker.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-    marker.touch()
-    os.utime(marker, (time.time() - 17,) * 2)
-    return marker
-
-
-@pytest.mark.parametrize("interruption", ["earlier process", "lock holder", "own write"])
-def test_client_changes_no_object_before_abandoned_leases_expire(
-    bucket: Path,
-    storage_options: dict[str, Any],
-    monkeypatch: pytest.MonkeyPatch,
-    interruption: str,
-) -> None:
-    eager = write_netcdf_files(bucket, 9)
-    lazy = hashfold.open_dataset("s3://bucket/*.nc", storage_options=storage_options)
-    common: Any = {"store": "s3://bucket/out", "storage_options": storage_options}
-    lazy.to_zarr(**common)
-    markers: list[Path] = []
-    early_keys: list[str] = []
-    store_type = staged_object_store.StagedObjectStore
-    copy_key, lock_target = store_type._copy_key, store_type.lock_target
-    connect_bucket = zarr_output.ZarrWriter._connect_bucket
-
-    def record_early_key(store: Any, source: Any, key: str) -> None:
-        early_keys.extend(key for marker in markers if marker.exists())
-        copy_key(store, source, key)
-
-    def lock_after_killed_holder(store: Any) -> None:
-        if not markers:
-            markers.append(create_write_marker(storage_options["endpoint_url"]))
-        lock_target(store)
-
-    def connect_interrupted_bucket(writer: zarr_output.ZarrWriter) -> Any:
-        connection = connect_bucket(writer)
-
-        def write_objects(objects: list[Any]) -> None:
-            connection.write_objects(objects)
-            if objects:
-                markers.append(create_write_marker(storage_options["endpoint_url"]))
-                raise KeyboardInterrupt
-
-        return SimpleNamespace(
-            describe_object=connection.describe_object, write_objects=write_objects
-        )
-
-    monkeypatch.setattr(store_type, "_copy_key", record_early_key)
-    if interruption == "earlier process":
-        computed = (lazy + 1).compute()
-        markers.append(create_write_marker(storage_options["endpoint_url"]))
-        computed.to_zarr(**common, mode="r+")
-    elif interruption == "lock holder":
-        monkeypatch.setattr(store_type, "lock_target", lock_after_killed_holder)
-        (lazy + 1).compute().to_zarr(**common, mode="w")
-    else:
-        monkeypatch.setattr(zarr_output.ZarrWriter, "_connect_bucket", connect_interrupted_bucket)
-        with pytest.raises(KeyboardInterrupt):
-            (lazy + 1).to_zarr(**common, mode="r+")
-    assert markers
-    assert not early_keys
-    expected = eager if interruption == "own write" else eager + 1
-    xr.testing.assert_equal(xr.load_dataset(bucket / "out", engine="zarr"), expected)
 
 
 @pytest.mark.usefixtures("storage_options")

@@ -23,7 +23,7 @@ import numpy as np
 import pytest
 import xarray as xr
 from hashfold.arrays import planner
-from hashfold.arrays.output import staged_object_store, staging, transactions, zarr_output
+from hashfold.arrays.output import staging, transactions, zarr_output
 from xarray.backends.writers import save_mfdataset
 from zarr.storage import FsspecStore, ZipStore
 
@@ -356,19 +356,12 @@ def test_lost_chunk_of_an_unmasked_variable_is_an_error(
 
 def test_replaced_store_keeps_no_earlier_bytes(lazy: xr.Dataset, store: str) -> None:
     lazy.to_zarr(store, encoding=CHUNK_ENCODING)
-    earlier_names = {name for name in read_files(store) if "/tas/c" in name}
     for offset in (1, 2):
         (lazy[["tas"]] + offset).to_zarr(store, mode="w")
         xr.testing.assert_equal(hashfold.open_dataset(store).compute(), SERIES[["tas"]] + offset)
         files = read_files(store)
         chunk_names = {name for name in files if "/tas/c" in name or "/pr/" in name}
-        placeholder_names = {
-            name for name in chunk_names if files[name] == staged_object_store.REWRITE_PLACEHOLDER
-        }
-        assert len(chunk_names - placeholder_names) == 1
-        # Only the chunks of the array that this write replaced become placeholders.
-        assert placeholder_names == (earlier_names if "://" in store else set())
-        earlier_names = chunk_names - placeholder_names
+        assert len(chunk_names) == 1
 
 
 @pytest.mark.parametrize(
@@ -744,29 +737,3 @@ def test_result_is_written_to_a_zip_store(lazy: xr.Dataset, tmp_path: Path) -> N
         (lazy + 1).to_zarr(target)
     with ZipStore(tmp_path / "output.zip", mode="r") as target:
         xr.testing.assert_equal(xr.load_dataset(target, engine="zarr"), SERIES + 1)
-
-
-@pytest.mark.parametrize("store", ["object store"], indirect=True)
-def test_termination_before_the_commit_leaves_no_chunks(
-    lazy: xr.Dataset, store: str, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    lazy[["tas"]].to_zarr(store)
-    expected, files_at_termination = read_files(store), []
-
-    def simulate_signal(number: int) -> None:
-        if callable(handler := signal.getsignal(number)):
-            handler(number, None)
-        else:
-            files_at_termination.append(read_files(store))
-            raise SystemExit
-
-    monkeypatch.setattr(signal, "raise_signal", simulate_signal)
-    monkeypatch.setattr(
-        staged_object_store.StagedObjectStore,
-        "commit_changes",
-        lambda *_: simulate_signal(signal.SIGTERM),
-    )
-    with pytest.raises(SystemExit):
-        lazy.to_zarr(store, mode="w")
-    assert files_at_termination == [expected]
-    assert signal.getsignal(signal.SIGTERM) == signal.SIG_DFL

@@ -25,6 +25,7 @@ mod upload;
 mod verified_stream;
 
 pub use administration::validate_tenant_name;
+pub use buckets::export::{CLAIM_DIRECTORY, Export, ExportError, ExportRefusal, ExportTarget};
 pub use buckets::is_bucket_url;
 pub use client::{Client, ClientOptions, Progress};
 pub use cluster_directory::{

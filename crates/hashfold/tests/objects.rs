@@ -1,5 +1,7 @@
 //! `put` and `get`.
 
+#[path = "objects/bucket_exports.rs"]
+mod bucket_exports;
 #[path = "objects/bucket_faults.rs"]
 mod bucket_faults;
 #[path = "objects/buckets.rs"]

@@ -8,6 +8,7 @@ from typing import Any, cast
 
 import pandas as pd
 import xarray as xr
+from zarr.abc.store import Store
 
 from hashfold import _native
 from hashfold.arrays import (  # noqa: F401 (they install their hooks)
@@ -189,7 +190,7 @@ class Opener:
 
 
 def open_dataset(
-    paths: StrPath | Iterable[StrPath],
+    paths: StrPath | Iterable[StrPath] | Store,
     *,
     chunks: Mapping[Any, Any] | int | str | None = None,
     concat_dim: Any = None,
@@ -199,6 +200,7 @@ def open_dataset(
 ) -> xr.Dataset:
     """Opens NetCDF-3, NetCDF-4, Zarr v2 or Zarr v3 data, given as paths, URLs or glob patterns.
 
+    An Icechunk session's `store`, or the `s3://` URL of a repository, opens its present version.
     A hash, or `hashfold://HASH/PATTERN`, names stored files. Local files are opened without a
     cluster. Each file is decoded by its own CF attributes and passed to
     `preprocess`. Files are then combined by their coordinates, or stacked in order along

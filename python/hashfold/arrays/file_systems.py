@@ -128,7 +128,7 @@ class BucketFileSystem(NodeFileSystem):
             region = region or configuration.get("region")
         return {"endpoint": endpoint, "region": region}
 
-    def _find_credentials(self) -> dict[str, Any] | None:
+    def find_credentials(self) -> dict[str, Any] | None:
         """Called for each request, since temporary credentials are renewed."""
         if self.storage_options.get("anon"):
             return None
@@ -146,7 +146,7 @@ class BucketFileSystem(NodeFileSystem):
     def connect_bucket(
         self, name: str, connection: _native.Connection | None = None
     ) -> _native.BucketConnection:
-        bucket = {"name": name, "credentials": self._find_credentials(), **self.address}
+        bucket = {"name": name, "credentials": self.find_credentials(), **self.address}
         connection = connection or get_default_client()._connection
         return _native.BucketConnection(connection, json.dumps(bucket))
 
@@ -199,27 +199,19 @@ def create_bucket_file_system(storage_options: Mapping[str, Any]) -> BucketFileS
     return BucketFileSystem(**options) if is_supported else None
 
 
-def resolve_address(file_system: AbstractFileSystem) -> dict[str, Any]:
-    """The endpoint and the region that the options of an s3fs instance now stand for."""
-    options = file_system.storage_options
-    options = {name: options[name] for name in options.keys() & BUCKET_OPTIONS}
-    return BucketFileSystem(**options).address
+def create_address_file_system(storage_options: Mapping[str, Any]) -> BucketFileSystem:
+    """It has the server and the credentials that any options of s3fs now stand for."""
+    names = storage_options.keys() & BUCKET_OPTIONS
+    return BucketFileSystem(**{name: storage_options[name] for name in names})
 
 
 def has_outdated_endpoint(file_system: AbstractFileSystem) -> bool:
     """Whether an s3fs instance connected before the environment named another endpoint."""
     if (client := getattr(file_system, "_s3", None)) is None:
         return False
-    actual, expected = str(client.meta.endpoint_url), resolve_address(file_system)["endpoint"]
+    actual = str(client.meta.endpoint_url)
+    expected = create_address_file_system(file_system.storage_options).address["endpoint"]
     return actual != expected if expected else ".amazonaws.com" not in actual
-
-
-def wait_for_interrupted_writes(file_system: AbstractFileSystem, path: str) -> None:
-    """If `path` is in a bucket, returns once no node continues an interrupted write to that."""
-    if isinstance(file_system.protocol, tuple) and "s3" in file_system.protocol:
-        bucket_name = BucketFileSystem._strip_protocol(path).lstrip("/").partition("/")[0]
-        bucket = {"name": bucket_name, "credentials": None, **resolve_address(file_system)}
-        _native.BucketConnection.wait_for_interrupted_writes(json.dumps(bucket))
 
 
 class TreeFileSystem(NodeFileSystem):

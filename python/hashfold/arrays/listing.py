@@ -18,6 +18,7 @@ import fsspec
 import pandas as pd
 from fsspec import AbstractFileSystem
 from fsspec.implementations.local import LocalFileSystem, make_path_posix
+from zarr.abc.store import Store
 
 from hashfold.arrays.collector import pause_collector
 from hashfold.arrays.file_systems import (
@@ -26,6 +27,8 @@ from hashfold.arrays.file_systems import (
     TreeFileSystem,
     create_bucket_file_system,
 )
+from hashfold.arrays.icechunk_input import ROOT_PATH, IcechunkFileSystem
+from hashfold.arrays.icechunk_session import is_icechunk_store
 from hashfold.arrays.kernels import has_fifth_revision_rules
 from hashfold.arrays.output.transactions import find_transaction
 from hashfold.arrays.storage import TIME_VERSION_MARK, StoredFile
@@ -123,7 +126,7 @@ def list_files(file_system: AbstractFileSystem, path: str) -> Iterator[StoredFil
     fsspec's generic `find` omits a directory that it cannot list, and follows no symbolic link.
     An object store, which has `split_path`, replaces it with one flat listing.
     """
-    if isinstance(file_system, BucketFileSystem):
+    if isinstance(file_system, BucketFileSystem | IcechunkFileSystem):
         yield from file_system.list_files(path)
     elif hasattr(file_system, "split_path"):
         listing = file_system.find(path, detail=True).items()
@@ -333,8 +336,12 @@ class Matcher:
 @pause_collector()
 @convert_read_errors()
 def expand_paths(
-    paths: StrPath | Iterable[StrPath], storage_options: Mapping[str, Any] | None
+    paths: StrPath | Iterable[StrPath] | Store, storage_options: Mapping[str, Any] | None
 ) -> list[Match]:
+    if isinstance(paths, Store):
+        if not is_icechunk_store(paths):
+            raise InvalidInputError(f"paths is {paths!r}, expected paths or an Icechunk store")
+        return [Match(IcechunkFileSystem.from_store(paths), ROOT_PATH, None)]
     patterns = [
         os.fspath(item) for item in ([paths] if isinstance(paths, str | os.PathLike) else paths)
     ]

@@ -17,6 +17,8 @@ from fsspec import AbstractFileSystem
 from numpy.typing import NDArray
 
 from hashfold.arrays.conventions import MARKER_ATTRIBUTES, RANGE_ATTRIBUTES
+from hashfold.arrays.icechunk_input import ROOT_PATH, IcechunkFileSystem
+from hashfold.arrays.icechunk_session import has_repository, open_repository
 from hashfold.arrays.storage import (
     Chunk,
     ChunkFinder,
@@ -294,6 +296,9 @@ def open_zarr(
 ) -> Iterator[ZarrContainer]:
     """`options` are those of xarray's Zarr backend."""
     options = dict(options)
+    if has_repository(file_system, path):
+        session = open_repository(path, file_system.storage_options).readonly_session("main")
+        file_system, path = IcechunkFileSystem.from_store(session.store), ROOT_PATH
     if group_path := (options.pop("group", None) or "").strip("/"):
         path = f"{path}/{group_path}"
     store: Any = SnapshotStore(file_system, path)

@@ -3,6 +3,7 @@
 //! Graphs cross the boundary as graph files, and replies as the HTTP API's JSON records, so the
 //! Python package contains no hashing or encoding of its own.
 
+mod export;
 mod storage;
 
 use bytes::Bytes;
@@ -339,6 +340,8 @@ fn hash_file(python: Python<'_>, path: PathBuf) -> PyResult<String> {
 #[pymodule]
 fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add("KERNELS", PyBytes::new(module.py(), KERNELS))?;
+    module.add("CLAIM_DIRECTORY", hashfold_client::CLAIM_DIRECTORY)?;
+    module.add_function(wrap_pyfunction!(export::export_tree, module)?)?;
     module.add_class::<Connection>()?;
     module.add_class::<storage::BucketConnection>()?;
     module.add_class::<storage::TreeConnection>()?;

@@ -2,7 +2,7 @@
 
 use crate::{Connection, InvalidInputError, parse_identifier};
 use hashfold_client::Download;
-use hashfold_client::api::{Bucket, BucketObject, BucketWrite};
+use hashfold_client::api::{Bucket, BucketObject, BucketWrite, WriteCondition};
 use hashfold_model::{Handle, Hash, Kind, Tree};
 use pyo3::prelude::*;
 use std::sync::OnceLock;
@@ -36,16 +36,6 @@ impl BucketConnection {
     #[new]
     fn new(connection: Py<Connection>, bucket_json: &str) -> PyResult<Self> {
         Ok(Self { connection, bucket: parse_bucket(bucket_json)? })
-    }
-
-    /// Needs no connection, since a computed result can be written after its client has closed.
-    #[staticmethod]
-    fn wait_for_interrupted_writes(python: Python<'_>, bucket_json: &str) -> PyResult<()> {
-        let bucket = parse_bucket(bucket_json)?;
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build()?;
-        let waiting = hashfold_client::Client::wait_for_interrupted_writes(&bucket);
-        python.detach(|| runtime.block_on(waiting));
-        Ok(())
     }
 
     fn list_objects(
@@ -96,15 +86,16 @@ impl BucketConnection {
         Ok(hashes.into_iter().filter_map(OnceLock::into_inner).collect())
     }
 
-    /// Each of `writes` has the fields of [`BucketWrite`].
-    fn write_objects(
+    /// Each of `writes` has the fields of [`BucketWrite`]. Returns the objects' sizes.
+    fn create_objects(
         &self,
         python: Python<'_>,
         writes: Vec<(String, String, u64, u64, Option<u32>)>,
-    ) -> PyResult<()> {
+    ) -> PyResult<Vec<u64>> {
         let writes = writes.into_iter().map(|(key, hash, offset, length, gzip_level)| {
             let hash = parse_identifier(&hash)?;
-            Ok(BucketWrite { key, hash, offset, length: Some(length), gzip_level })
+            let condition = Some(WriteCondition::Absent);
+            Ok(BucketWrite { key, hash, offset, length: Some(length), gzip_level, condition })
         });
         let writes = writes.collect::<PyResult<Vec<_>>>()?;
         self.connection.get().run_request(python, None, async |client| {

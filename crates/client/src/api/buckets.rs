@@ -1,18 +1,13 @@
 //! Bodies of the routes that transfer objects between the nodes and S3 buckets.
 
-use hashfold_model::{Hash, NodeIndex};
+use hashfold_model::Hash;
 use serde::{Deserialize, Serialize};
-use std::time::Duration;
 use utoipa::ToSchema;
 
 /// The most objects in one request.
 pub const MAX_BUCKET_BATCH_LENGTH: usize = 1024;
 /// Starts a version that is a time in seconds. An object can change again within that second.
 pub const TIME_VERSION_PREFIX: &str = "time:";
-/// How long a lease lasts after the issue of the last token that its client has sent back.
-pub const BUCKET_LEASE_DURATION: Duration = Duration::from_secs(8);
-/// How long a node's kernel retransmits the bytes of a write that has a lease.
-pub const BUCKET_SEND_TIMEOUT: Duration = Duration::from_secs(7);
 
 /// A bucket, and the credentials for one request. It has no `Debug`, so that no log can show them.
 #[derive(Clone, Serialize, Deserialize, ToSchema)]
@@ -117,27 +112,32 @@ pub struct BucketIngestRequest {
 pub struct BucketWriteRequest {
     pub bucket: Bucket,
     pub writes: Vec<BucketWrite>,
-    /// The node stops when it expires. Without one, the node stops when the connection closes.
-    pub lease: Option<BucketLease>,
+    /// Asks for the size of each written object, which compression determines.
+    #[serde(default)]
+    pub returns_sizes: bool,
 }
 
 #[derive(Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
-pub struct BucketLeaseRequest {
-    /// The latest token of the lease to renew. Without it, the node issues a new lease.
-    pub lease: Option<BucketLease>,
+pub struct BucketCreateRequest {
+    pub bucket: Bucket,
+    pub key: String,
+    pub text: String,
 }
 
-/// A token of a lease, which the client sends back unchanged.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct BucketLease {
-    #[schema(value_type = u32)]
-    pub node: NodeIndex,
-    #[schema(value_type = String)]
-    pub id: Hash,
-    /// On the monotonic clock of `node`.
-    pub issued_at_ms: u64,
+/// The state in which a write expects its key.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum WriteCondition {
+    Absent,
+    /// The `version` of the object to replace.
+    Version(String),
+}
+
+impl WriteCondition {
+    pub fn from_object(object: Option<&BucketObject>) -> Self {
+        object.map_or(Self::Absent, |object| Self::Version(object.version.clone()))
+    }
 }
 
 /// Creates or replaces the object `key` with the bytes of a stored blob.
@@ -154,4 +154,7 @@ pub struct BucketWrite {
     pub length: Option<u64>,
     /// Compresses the bytes with gzip, at a level from 0 to 9.
     pub gzip_level: Option<u32>,
+    /// Unless the key meets it or already has these bytes, the write is a conflict. The default is
+    /// the state that the node finds first.
+    pub condition: Option<WriteCondition>,
 }

@@ -1,13 +1,12 @@
 //! Asks the nodes to read and write S3 buckets. The objects' bytes do not pass through the client.
 
+pub mod export;
 mod hash_cache;
 mod paths;
 mod write;
-mod write_marker;
 
 pub use paths::is_bucket_url;
 pub(crate) use paths::resolve_path;
-pub(crate) use write::WriteFence;
 
 use crate::api::{
     Bucket, BucketDescribeRequest, BucketIngestRequest, BucketListRequest, BucketObject,

@@ -1,19 +1,16 @@
 //! `s3://` URLs in place of local paths. An object is a blob, and a prefix is a tree.
 
+use super::export::{is_claim_key, join_key};
 use super::hash_cache::HashCache;
-use crate::api::{Bucket, BucketCredentials, BucketObject, BucketPage, BucketWrite, ErrorCode};
-use crate::download::{Download, MAX_DOWNLOAD_ENTRY_COUNT};
+use crate::api::{Bucket, BucketCredentials, BucketObject, BucketPage, ErrorCode};
 use crate::file_tree::describe_tree;
 use crate::{Client, ClientError, HashedPath, Result};
-use futures::TryStreamExt;
-use hashfold_model::{Handle, Hash, Kind, Object, Tree};
+use hashfold_model::{Handle, Hash, Kind, Object};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 const SCHEME: &str = "s3://";
-/// Written after all other objects, so that a reader finds no Zarr array whose chunks are pending.
-const ZARR_METADATA_NAMES: [&str; 5] = ["zarr.json", ".zarray", ".zattrs", ".zgroup", ".zmetadata"];
 
 pub fn is_bucket_url(path: impl AsRef<Path>) -> bool {
     path.as_ref().to_str().is_some_and(|path| path.starts_with(SCHEME))
@@ -25,21 +22,14 @@ pub(crate) fn resolve_path(directory: &Path, path: &str) -> PathBuf {
 }
 
 /// The bucket's name and the key.
-fn split_url(url: &Path) -> (&str, &str) {
+pub(super) fn split_url(url: &Path) -> (&str, &str) {
     let path = url.to_str().and_then(|url| url.strip_prefix(SCHEME)).unwrap_or_default();
     path.split_once('/').unwrap_or((path, ""))
 }
 
-fn join_key(prefix: &str, name: &str) -> String {
-    match prefix.trim_end_matches('/') {
-        "" => name.into(),
-        prefix => format!("{prefix}/{name}"),
-    }
-}
-
 impl Bucket {
     /// Reads the variables that the AWS tools read.
-    fn from_environment(name: &str) -> Result<Self> {
+    pub(super) fn from_environment(name: &str) -> Result<Self> {
         let find_value = |names: &[&str]| {
             let mut values = names.iter().filter_map(|name| std::env::var(name).ok());
             values.find(|value| !value.trim().is_empty()).map(|value| value.trim().to_owned())
@@ -166,9 +156,11 @@ impl Client {
                 continue;
             }
             let prefix = join_key(key, "");
-            let BucketPage { objects, directories, .. } =
+            let BucketPage { mut objects, directories, .. } =
                 self.list_bucket(bucket, &prefix, true).await?;
-            let markers: Vec<_> = directories.into_iter().map(|key| key + "/").collect();
+            objects.retain(|object| !is_claim_key(&object.key));
+            let markers = directories.into_iter().map(|key| key + "/");
+            let markers: Vec<_> = markers.filter(|key| !is_claim_key(key)).collect();
             if objects.is_empty() && markers.is_empty() {
                 let url = bucket.format_url(key);
                 return Err(ClientError::from_path(url.as_ref(), "no such object or prefix"));
@@ -218,64 +210,5 @@ impl Client {
         // Without the cache, the next run is only slower.
         caches.values().for_each(|cache| _ = cache.save_entries());
         result.map(|()| hashes.into_iter().flatten().collect())
-    }
-
-    /// Writes the object `hash` to `url`: a blob to that key, or a tree under that prefix.
-    pub(crate) async fn write_to_url(&self, hash: Hash, url: &Path) -> Result<()> {
-        let handle = match self.read_object(hash).await? {
-            Download::Complete(object) => object.handle(),
-            Download::Large(blob) => Handle { kind: Kind::Blob, size: blob.size, hash },
-        };
-        let (name, key) = split_url(url);
-        self.write_closures(name, vec![(key.into(), handle)]).await
-    }
-
-    /// Writes each of `outputs` to `url/NAME`.
-    pub(crate) async fn write_outputs_to_url(
-        &self,
-        outputs: &[(&str, Handle)],
-        url: &Path,
-    ) -> Result<()> {
-        let (bucket_name, prefix) = split_url(url);
-        let targets = outputs.iter().map(|(name, handle)| (join_key(prefix, name), *handle));
-        self.write_closures(bucket_name, targets.collect()).await
-    }
-
-    async fn write_closures(&self, name: &str, mut targets: Vec<(String, Handle)>) -> Result<()> {
-        let bucket = Bucket::from_environment(name)?;
-        let mut writes = Vec::new();
-        while !targets.is_empty() {
-            let (blobs, trees): (Vec<_>, Vec<_>) =
-                targets.drain(..).partition(|(_, handle)| handle.kind == Kind::Blob);
-            writes.extend(blobs.into_iter().map(|(key, Handle { hash, size, .. })| BucketWrite {
-                key,
-                hash,
-                offset: 0,
-                length: Some(size),
-                gzip_level: None,
-            }));
-            let hashes: Vec<_> = trees.iter().map(|(_, tree)| tree.hash).collect();
-            let mut downloads = std::pin::pin!(self.stream_objects(&hashes));
-            for (prefix, tree) in &trees {
-                let decoded = match downloads.try_next().await? {
-                    Some(Download::Complete(object)) => Tree::decode(object.bytes()).ok(),
-                    _ => None,
-                };
-                let message = || format!("object {} is not a tree", tree.hash);
-                let decoded = decoded.ok_or_else(|| ClientError::InvalidInput(message()))?;
-                let entries = decoded.entries().iter();
-                targets.extend(entries.map(|entry| (join_key(prefix, &entry.name), entry.handle)));
-                if writes.len() + targets.len() > MAX_DOWNLOAD_ENTRY_COUNT {
-                    return Err(ClientError::InvalidInput(format!(
-                        "the tree has more entries than the limit {MAX_DOWNLOAD_ENTRY_COUNT}"
-                    )));
-                }
-            }
-        }
-        let (metadata, data): (Vec<_>, Vec<_>) = writes.into_iter().partition(|write| {
-            write.key.rsplit('/').next().is_some_and(|name| ZARR_METADATA_NAMES.contains(&name))
-        });
-        self.write_bucket_objects(&bucket, &data).await?;
-        self.write_bucket_objects(&bucket, &metadata).await
     }
 }

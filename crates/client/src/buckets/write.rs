@@ -1,146 +1,250 @@
-//! Bucket writes. Each attempt holds a lease, and a call outlasts the attempts that it abandons.
+//! Writes to `s3://` URLs. A blob replaces one object, and a tree is an [`Export`].
 
-use super::write_marker::{
-    UPDATE_INTERVAL, WriteMarker, find_marker_directory, wait_for_interrupted_writes,
-};
-use super::{create_request, decode_json};
+use super::export::{Export, ExportError, ExportRefusal, ExportTarget};
+use super::export::{join_key, list_enclosing_claims};
+use super::{decode_list, paths::split_url};
 use crate::api::{
-    BUCKET_LEASE_DURATION, BUCKET_SEND_TIMEOUT, Bucket, BucketLease, BucketLeaseRequest,
-    BucketWrite, BucketWriteRequest,
+    Bucket, BucketCreateRequest, BucketObject, BucketWrite, BucketWriteRequest, ErrorCode,
+    WriteCondition,
 };
-use crate::connection::{AttemptError, Endpoint};
+use crate::download::{Download, MAX_DOWNLOAD_ENTRY_COUNT};
 use crate::{Client, ClientError, Progress, Result};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use hashfold_model::{Handle, Hash, Kind, Tree};
 use parking_lot::Mutex;
-use std::{convert::Infallible, ops::Range, time::Duration};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use std::collections::{BTreeMap, BTreeSet};
+use std::{ops::Range, path::Path};
 
-const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
-const RENEWAL_TIMEOUT: Duration = Duration::from_secs(3);
+const CONCURRENT_EXPORT_COUNT: usize = 16;
 
-/// How long after a token's receipt its write can reach a bucket. A node's clock may be 10% slower.
-fn compute_fence_duration() -> Duration {
-    (BUCKET_LEASE_DURATION + BUCKET_SEND_TIMEOUT).div_f64(0.9)
+fn create_write(key: String, blob: Handle, condition: Option<WriteCondition>) -> BucketWrite {
+    let Handle { hash, size, .. } = blob;
+    BucketWrite { key, hash, offset: 0, length: Some(size), gzip_level: None, condition }
 }
 
-/// The time at which the last abandoned attempt of a client can no longer reach a bucket.
-#[derive(Default)]
-pub(crate) struct WriteFence(Mutex<Option<Instant>>);
-
-impl WriteFence {
-    async fn wait_for_abandoned_attempts(&self) {
-        let deadline = *self.0.lock();
-        if let Some(deadline) = deadline {
-            sleep_until(deadline).await;
-        }
+fn convert_export_error(url: &str, error: ExportError<ClientError>) -> ClientError {
+    match error {
+        ExportError::Target(error) => error,
+        ExportError::Refused(cause) => ClientError::InvalidInput(format!(
+            "cannot write {url}: {cause}. A tree in a bucket is never changed, so write to a new \
+             prefix, or first delete all objects under the existing one"
+        )),
     }
 }
 
-/// An attempt that the node has not answered. Dropping it abandons the attempt.
-struct PendingAttempt<'a> {
-    fence: Option<&'a WriteFence>,
-    token_received_at: Instant,
+/// A stored tree, which the nodes write under `prefix`.
+struct TreeTarget<'a> {
+    client: &'a Client,
+    bucket: &'a Bucket,
+    prefix: String,
+    blobs: BTreeMap<String, Handle>,
+    /// Shared by concurrent exports, so that together they open no more sockets than one does.
+    request_permits: &'a tokio::sync::Semaphore,
 }
 
-impl Drop for PendingAttempt<'_> {
-    fn drop(&mut self) {
-        let Some(WriteFence(deadline)) = self.fence else { return };
-        let mut deadline = deadline.lock();
-        *deadline = deadline.max(Some(self.token_received_at + compute_fence_duration()));
+impl ExportTarget for TreeTarget<'_> {
+    type Error = ClientError;
+
+    async fn list_keys(&self, prefix: &str) -> Result<Vec<String>> {
+        let listing = self.client.list_bucket(self.bucket, prefix, true).await?;
+        Ok(listing.objects.into_iter().map(|object| object.key).collect())
+    }
+
+    async fn find_object(&self, keys: &[String]) -> Result<Option<String>> {
+        self.client.find_visible_object(self.bucket, keys).await
+    }
+
+    async fn create_object(&self, key: &str, text: &str) -> Result<bool> {
+        let request =
+            BucketCreateRequest { bucket: self.bucket.clone(), key: key.into(), text: text.into() };
+        match self.client.call_bucket_route("create", request, &[], Ok).await {
+            Err(error) if error.get_code() == Some(ErrorCode::Conflict) => Ok(false),
+            result => result.map(|_| true),
+        }
+    }
+
+    async fn write_files(&self, names: &[&str]) -> Result<()> {
+        let writes = Vec::from_iter(names.iter().map(|name| {
+            let key = join_key(&self.prefix, name);
+            create_write(key, self.blobs[*name], Some(WriteCondition::Absent))
+        }));
+        let request_count = writes.len().min(super::MAX_REQUEST_COUNT) as u32;
+        let _permits = self.request_permits.acquire_many(request_count).await;
+        self.client.write_bucket_objects(self.bucket, &writes).await.map(drop)
+    }
+}
+
+impl TreeTarget<'_> {
+    fn create_export(&self) -> Export {
+        let files = self.blobs.iter().map(|(name, blob)| (name.clone(), blob.hash.to_string()));
+        Export::new(&self.prefix, files.collect())
+    }
+
+    async fn check_prefix(&self) -> Result<()> {
+        let result = self.create_export().check_prefix(self).await.map(drop);
+        result.map_err(|error| convert_export_error(&self.bucket.format_url(&self.prefix), error))
+    }
+
+    async fn write_tree(&self) -> Result<()> {
+        let result = self.create_export().write_tree(self).await;
+        result.map_err(|error| convert_export_error(&self.bucket.format_url(&self.prefix), error))
     }
 }
 
 impl Client {
-    /// Returns once no node continues a write to `bucket` that was interrupted on this machine.
-    pub async fn wait_for_interrupted_writes(bucket: &Bucket) {
-        if let Some(directory) = find_marker_directory(bucket) {
-            wait_for_interrupted_writes(&directory, compute_fence_duration() + UPDATE_INTERVAL)
-                .await;
-        }
-    }
-
-    /// Each of `writes` has a `length`. No node continues them after the call has returned.
+    /// Each of `writes` has a `length`. Returns the size of each written object.
     pub async fn write_bucket_objects(
         &self,
         bucket: &Bucket,
         writes: &[BucketWrite],
-    ) -> Result<()> {
-        let sizes: Option<Vec<_>> = writes.iter().map(|write| write.length).collect();
-        let sizes = &sizes.ok_or_else(|| ClientError::InvalidInput("length is absent".into()))?;
+    ) -> Result<Vec<u64>> {
+        let lengths: Option<Vec<_>> = writes.iter().map(|write| write.length).collect();
+        let lengths =
+            &lengths.ok_or_else(|| ClientError::InvalidInput("length is absent".into()))?;
+        let sizes = &Mutex::new(vec![0; writes.len()]);
         let send_batch = |batch: Range<usize>, node_urls: Vec<String>| async move {
-            let mut retries = self.connection.start_retries(&node_urls, true);
-            loop {
-                let endpoint = retries.select_endpoint();
-                let attempt = self.attempt_writes(&endpoint, bucket, &writes[batch.clone()]);
-                if retries.run_attempt(&endpoint, attempt).await?.is_some() {
-                    break;
-                }
-            }
-            self.report_progress(Progress::Downloaded { byte_count: sizes[batch].iter().sum() });
+            let (bucket, writes) = (bucket.clone(), writes[batch.clone()].into());
+            let request = BucketWriteRequest { bucket, writes, returns_sizes: true };
+            let decode = |body: Bytes| decode_list(&body, batch.len());
+            let written = self.call_bucket_route("write", request, &node_urls, decode).await?;
+            sizes.lock()[batch.clone()].copy_from_slice(&written);
+            self.report_progress(Progress::Downloaded { byte_count: lengths[batch].iter().sum() });
             Ok(())
         };
-        // An earlier call may have been cancelled.
-        self.write_fence.wait_for_abandoned_attempts().await;
-        Self::wait_for_interrupted_writes(bucket).await;
-        let directory = find_marker_directory(bucket);
-        let writing = async {
-            let result = self.spread_batches(sizes, send_batch).await;
-            self.write_fence.wait_for_abandoned_attempts().await;
-            result
-        };
-        match directory.as_deref().and_then(WriteMarker::create) {
-            Some(marker) => marker.cover_work(writing).await,
-            None => writing.await,
-        }
+        self.spread_batches(lengths, send_batch).await?;
+        Ok(std::mem::take(&mut sizes.lock()))
     }
 
-    async fn attempt_writes(
+    /// Returns `None` if the server refuses, since a writer's credentials need not allow reading.
+    async fn describe_if_allowed(
         &self,
-        endpoint: &Endpoint,
         bucket: &Bucket,
-        writes: &[BucketWrite],
-    ) -> Result<(), AttemptError> {
-        let lease = self.request_lease(endpoint, None).await?;
-        let mut attempt =
-            PendingAttempt { fence: Some(&self.write_fence), token_received_at: Instant::now() };
-        let body = BucketWriteRequest {
-            bucket: bucket.clone(),
-            writes: writes.into(),
-            lease: Some(lease),
-        };
-        let request = create_request("write", body);
-        let result = tokio::select! {
-            result = self.connection.exchange_bodies(endpoint, &request) => result,
-            never = self.keep_lease(endpoint, lease, &mut attempt) => match never {},
-        };
-        if !matches!(result, Err(AttemptError::Node { is_answered: false, .. })) {
-            attempt.fence = None;
+        keys: &[String],
+    ) -> Result<Option<Vec<Option<BucketObject>>>> {
+        match self.describe_bucket_objects(bucket, keys).await {
+            Err(error) if error.get_code() == Some(ErrorCode::InvalidInput) => Ok(None),
+            result => result.map(Some),
         }
-        result.map(drop)
     }
 
-    /// A lease that expires fails its write, so a failed renewal is only repeated.
-    async fn keep_lease(
+    async fn find_visible_object(
         &self,
-        endpoint: &Endpoint,
-        mut lease: BucketLease,
-        attempt: &mut PendingAttempt<'_>,
-    ) -> Infallible {
-        loop {
-            sleep(RENEWAL_INTERVAL).await;
-            let renewal = timeout(RENEWAL_TIMEOUT, self.request_lease(endpoint, Some(lease)));
-            if let Ok(Ok(renewed)) = renewal.await {
-                (lease, attempt.token_received_at) = (renewed, Instant::now());
+        bucket: &Bucket,
+        keys: &[String],
+    ) -> Result<Option<String>> {
+        // One request for each key, since the credentials may cover only some.
+        let requests = Vec::from_iter(keys.chunks(1).map(|k| self.describe_if_allowed(bucket, k)));
+        let replies: Vec<_> =
+            stream::iter(requests).buffered(CONCURRENT_EXPORT_COUNT).try_collect().await?;
+        let mut objects = replies.into_iter().flatten().flatten().flatten();
+        Ok(objects.find(|object| object.size > 0).map(|object| object.key))
+    }
+
+    /// Writes the object `hash` to `url`: a blob to that key, or a tree under that prefix.
+    pub(crate) async fn write_to_url(&self, hash: Hash, url: &Path) -> Result<()> {
+        let handle = match self.read_object(hash).await? {
+            Download::Complete(object) => object.handle(),
+            Download::Large(blob) => Handle { kind: Kind::Blob, size: blob.size, hash },
+        };
+        let (name, key) = split_url(url);
+        self.write_closures(name, vec![(key.into(), handle)]).await
+    }
+
+    /// Writes each of `outputs` to `url/NAME`.
+    pub(crate) async fn write_outputs_to_url(
+        &self,
+        outputs: &[(&str, Handle)],
+        url: &Path,
+    ) -> Result<()> {
+        let (bucket_name, prefix) = split_url(url);
+        let targets = outputs.iter().map(|(name, handle)| (join_key(prefix, name), *handle));
+        self.write_closures(bucket_name, targets.collect()).await
+    }
+
+    /// Checks all of `targets` before it writes the first, and replaces objects last.
+    async fn write_closures(&self, name: &str, targets: Vec<(String, Handle)>) -> Result<()> {
+        let bucket = &Bucket::from_environment(name)?;
+        let (blobs, trees): (Vec<_>, Vec<_>) =
+            targets.into_iter().partition(|(_, handle)| handle.kind == Kind::Blob);
+        let replacements = self.plan_replacements(bucket, blobs).await?;
+        let (prefixes, roots): (Vec<_>, Vec<_>) = trees.into_iter().unzip();
+        let request_permits = &tokio::sync::Semaphore::new(super::MAX_REQUEST_COUNT);
+        let trees = prefixes.into_iter().zip(self.list_blobs(&roots).await?);
+        let trees: Vec<_> = trees
+            .map(|(prefix, blobs)| TreeTarget {
+                client: self,
+                bucket,
+                prefix,
+                blobs,
+                request_permits,
+            })
+            .collect();
+        if trees.len() > 1 {
+            let checks = Vec::from_iter(trees.iter().map(TreeTarget::check_prefix));
+            stream::iter(checks).buffered(CONCURRENT_EXPORT_COUNT).try_collect::<()>().await?;
+        }
+        let exports = Vec::from_iter(trees.iter().map(TreeTarget::write_tree));
+        stream::iter(exports).buffer_unordered(CONCURRENT_EXPORT_COUNT).try_collect::<()>().await?;
+        self.write_bucket_objects(bucket, &replacements).await.map(drop)
+    }
+
+    /// Each write names the version that it replaces, so that no node applies it after a later one.
+    async fn plan_replacements(
+        &self,
+        bucket: &Bucket,
+        blobs: Vec<(String, Handle)>,
+    ) -> Result<Vec<BucketWrite>> {
+        let (keys, blobs): (Vec<_>, Vec<_>) = blobs.into_iter().unzip();
+        let claim_keys =
+            BTreeSet::from_iter(keys.iter().flat_map(|key| list_enclosing_claims(key)));
+        if let Some(claim) = self.find_visible_object(bucket, &Vec::from_iter(claim_keys)).await? {
+            let key = keys.iter().find(|key| list_enclosing_claims(key).any(|item| item == claim));
+            let url = bucket.format_url(key.unwrap_or(&claim));
+            let refusal = ExportError::Refused(ExportRefusal::EnclosingExport(claim));
+            return Err(convert_export_error(&url, refusal));
+        }
+        let objects = self.describe_if_allowed(bucket, &keys).await?;
+        let writes = keys.into_iter().zip(blobs).enumerate().map(|(index, (key, blob))| {
+            let object = objects.as_ref().map(|objects| objects[index].as_ref());
+            create_write(key, blob, object.map(WriteCondition::from_object))
+        });
+        Ok(writes.collect())
+    }
+
+    /// The blobs under each of the trees `roots`, by their paths.
+    async fn list_blobs(&self, roots: &[Handle]) -> Result<Vec<BTreeMap<String, Handle>>> {
+        let (mut blobs, mut entry_count) = (vec![BTreeMap::new(); roots.len()], 0);
+        let mut trees: Vec<_> = roots
+            .iter()
+            .enumerate()
+            .map(|(index, root)| (index, String::new(), root.hash))
+            .collect();
+        while !trees.is_empty() {
+            let hashes: Vec<_> = trees.iter().map(|(_, _, hash)| *hash).collect();
+            let mut downloads = std::pin::pin!(self.stream_objects(&hashes));
+            for (root_index, path, hash) in std::mem::take(&mut trees) {
+                let decoded = match downloads.try_next().await? {
+                    Some(Download::Complete(object)) => Tree::decode(object.bytes()).ok(),
+                    _ => None,
+                };
+                let message = || format!("object {hash} is not a tree");
+                let decoded = decoded.ok_or_else(|| ClientError::InvalidInput(message()))?;
+                for entry in decoded.entries() {
+                    let path = join_key(&path, &entry.name);
+                    match entry.handle.kind {
+                        Kind::Blob => _ = blobs[root_index].insert(path, entry.handle),
+                        _ => trees.push((root_index, path, entry.handle.hash)),
+                    }
+                }
+                entry_count += decoded.entries().len();
+                if entry_count > MAX_DOWNLOAD_ENTRY_COUNT {
+                    return Err(ClientError::InvalidInput(format!(
+                        "the tree has more entries than the limit {MAX_DOWNLOAD_ENTRY_COUNT}"
+                    )));
+                }
             }
         }
-    }
-
-    async fn request_lease(
-        &self,
-        endpoint: &Endpoint,
-        lease: Option<BucketLease>,
-    ) -> Result<BucketLease, AttemptError> {
-        let request = create_request("lease", BucketLeaseRequest { lease });
-        decode_json(&self.connection.exchange_bodies(endpoint, &request).await?)
-            .map_err(AttemptError::from_invalid_reply)
+        Ok(blobs)
     }
 }

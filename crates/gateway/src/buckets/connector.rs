@@ -4,7 +4,7 @@
 //! its log and its errors. So only the error's code passes this layer.
 
 use super::document::{ListingSummary, read_root_name};
-use super::{BucketEndpoint, lease::WriteDeadline, socket::SocketConnector};
+use super::{BucketEndpoint, conditional::WriteRefusal};
 use axum::http::header::{CONTENT_RANGE, IF_MATCH, IF_NONE_MATCH};
 use axum::http::{HeaderMap, Method, StatusCode};
 use bytes::Bytes;
@@ -13,16 +13,17 @@ use hashfold_client::{ClientOptions, create_tls_configuration};
 use http_body_util::{BodyExt, Limited, StreamBody};
 use hyper::body::Incoming;
 use hyper_rustls::HttpsConnector;
-use hyper_util::client::legacy::Client;
+use hyper_util::client::legacy::{Client, connect::HttpConnector};
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use object_store::PutMode;
 use object_store::client::{
     self, HttpClient, HttpError, HttpErrorKind, HttpRequest, HttpRequestBody, HttpResponse,
     HttpResponseBody, HttpService,
 };
-use std::{fmt, io, sync::Arc, time::Duration};
+use std::{fmt, io, time::Duration};
 use tokio::time::timeout;
 
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// For a response's header, and for each part of its body.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// A request with a body has one more second for each multiple of this.
@@ -33,7 +34,7 @@ const MAX_DOCUMENT_BYTES: usize = 64 << 20;
 const TRANSIENT_CODES: [&str; 4] =
     ["InternalError", "RequestTimeout", "ServiceUnavailable", "SlowDown"];
 
-/// A response that a retry would not change.
+/// A response that the library must not retry.
 #[derive(Debug)]
 pub struct Refusal {
     status: StatusCode,
@@ -45,14 +46,21 @@ impl Refusal {
         self.status == StatusCode::NOT_FOUND
     }
 
-    /// Whether the condition of a write may be the cause, because it is false or not supported.
-    pub fn may_concern_condition(&self) -> bool {
-        matches!(self.status.as_u16(), 400 | 404 | 409 | 412 | 501) && !self.is_absent_upload()
-    }
-
-    /// A repeated completion finds no upload if the first one succeeded and lost its reply.
-    pub fn is_absent_upload(&self) -> bool {
-        self.code.as_deref() == Some("NoSuchUpload")
+    pub(super) fn classify_write(&self) -> WriteRefusal {
+        match (self.status.as_u16(), self.code.as_deref()) {
+            // A repeated completion finds no upload if the first one succeeded and lost its reply.
+            (409, _) | (_, Some("ConditionalRequestConflict" | "NoSuchUpload")) => {
+                WriteRefusal::Conflict
+            }
+            (412, _) | (_, Some("NoSuchKey" | "PreconditionFailed")) => {
+                WriteRefusal::FalseCondition
+            }
+            (501, _)
+            | (400, None | Some("InvalidArgument" | "InvalidRequest" | "NotImplemented")) => {
+                WriteRefusal::UnsupportedCondition
+            }
+            _ => WriteRefusal::Permanent,
+        }
     }
 }
 
@@ -74,8 +82,7 @@ impl std::error::Error for Refusal {}
 
 #[derive(Clone, Debug)]
 pub struct Connector {
-    client: Client<HttpsConnector<SocketConnector>, HttpRequestBody>,
-    tls: Arc<rustls::ClientConfig>,
+    client: Client<HttpsConnector<HttpConnector>, HttpRequestBody>,
     /// Added to each request after its signature, which need not cover them.
     headers: HeaderMap,
 }
@@ -85,12 +92,15 @@ impl Connector {
         let urls = endpoints.iter().map(ToString::to_string).collect();
         let tls = create_tls_configuration(&ClientOptions::new(urls, String::new()))
             .expect("there is no CA certificate to parse");
-        Self::from_tls(Arc::new(tls), None)
-    }
-
-    /// A connector with its own connections, which send nothing after `deadline`.
-    pub fn with_deadline(&self, deadline: WriteDeadline) -> Self {
-        Self::from_tls(self.tls.clone(), Some(deadline))
+        let mut sockets = HttpConnector::new();
+        sockets.enforce_http(false);
+        sockets.set_nodelay(true);
+        sockets.set_connect_timeout(Some(CONNECT_TIMEOUT));
+        let client = Client::builder(TokioExecutor::new())
+            .pool_timer(TokioTimer::new())
+            .pool_idle_timeout(Duration::from_secs(15))
+            .build(HttpsConnector::from((sockets, tls)));
+        Self { client, headers: HeaderMap::new() }
     }
 
     /// For the completion of a multipart upload, to which the library gives no condition.
@@ -104,14 +114,6 @@ impl Connector {
         Self { headers: header.into_iter().collect(), ..self.clone() }
     }
 
-    fn from_tls(tls: Arc<rustls::ClientConfig>, deadline: Option<WriteDeadline>) -> Self {
-        let client = Client::builder(TokioExecutor::new())
-            .pool_timer(TokioTimer::new())
-            .pool_idle_timeout(Duration::from_secs(15))
-            .build(HttpsConnector::from((SocketConnector::new(deadline), tls.clone())));
-        Self { client, tls, headers: HeaderMap::new() }
-    }
-
     async fn send_request(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
         request.headers_mut().extend(self.headers.clone());
         let send_seconds = request.body().content_length() as u64 / MIN_BYTES_PER_SECOND;
@@ -120,7 +122,7 @@ impl Connector {
         let is_listing = request.method() == Method::GET && request.uri().query().is_some();
         let expects_document = is_listing || request.method() == Method::POST;
         let response = timeout(duration, self.client.request(request)).await;
-        // The library repeats a conditional PUT only after this kind of error.
+        // The library repeats a POST only after this kind of error.
         let response = response.map_err(|error| HttpError::new(HttpErrorKind::Request, error))?;
         let mut response =
             response.map_err(|error| HttpError::new(HttpErrorKind::Request, error))?;

@@ -88,21 +88,32 @@ impl GatewayState {
 
 impl OpenBucket {
     /// The stream ends without an error only if all its bytes are of the version `object`.
-    async fn stream_object(
+    pub(super) async fn stream_object(
         &self,
         object: &BucketObject,
     ) -> Result<impl futures::Stream<Item = Result<Bytes>> + Send> {
         let body = self.start_read(object, None).await?.into_stream();
-        Ok(stream::try_unfold((body, 0), move |(mut body, size)| async move {
-            match body.next().await {
-                Some(Ok(chunk)) if size + chunk.len() as u64 <= object.size => {
-                    let size = size + chunk.len() as u64;
-                    Ok(Some((chunk, (body, size))))
+        // `received` is the range that `body` has delivered.
+        Ok(stream::try_unfold((body, 0..0), move |(mut body, mut received)| async move {
+            loop {
+                let size = received.end;
+                match body.next().await {
+                    Some(Ok(chunk)) if size + chunk.len() as u64 <= object.size => {
+                        received.end += chunk.len() as u64;
+                        return Ok(Some((chunk, (body, received))));
+                    }
+                    // The library's retry timeout counts from the start of a long download.
+                    Some(Err(_)) if !received.is_empty() && size < object.size => {
+                        let rest = self.start_read(object, Some(size..object.size)).await?;
+                        (body, received) = (rest.into_stream(), size..size);
+                    }
+                    Some(Err(error)) => return Err(self.explain_read_error(object, error).await),
+                    // A server of plain files does not isolate a response from a concurrent write.
+                    None if size == object.size => {
+                        return self.check_version(object).await.map(|()| None);
+                    }
+                    _ => return Err(self.create_change_error(object)),
                 }
-                Some(Err(error)) => Err(self.explain_read_error(object, error).await),
-                // A server of plain files does not isolate a response from a concurrent write.
-                None if size == object.size => self.check_version(object).await.map(|()| None),
-                _ => Err(self.create_change_error(object)),
             }
         }))
     }

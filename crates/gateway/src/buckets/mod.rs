@@ -3,28 +3,27 @@
 //! A node contacts only the endpoints that its operator has allowed, and only with the credentials
 //! in the tenant's request, which it keeps no longer than the request.
 
+mod conditional;
 mod connector;
 mod document;
 mod endpoint;
 mod ingest;
-mod lease;
 mod multipart;
-mod socket;
 mod write;
 
 pub use endpoint::BucketEndpoint;
 
 use crate::error::{ApiError, Result};
+use conditional::WriteRefusal;
 use connector::{Connector, Refusal};
 use document::{ListedKey, ListingSummary};
 use hashfold_client::api::{Bucket, BucketObject, BucketPage, ErrorCode, TIME_VERSION_PREFIX};
 use hashfold_model::{Map, TenantId};
-use lease::{LeaseTable, WriteDeadline};
 use object_store::aws::{AmazonS3, AmazonS3Builder, AwsCredential};
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
 use object_store::{
-    GetOptions, GetResult, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig,
+    BackoffConfig, GetOptions, GetResult, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig,
     StaticCredentialProvider,
 };
 use parking_lot::Mutex;
@@ -34,12 +33,21 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-/// A transfer request holds up to about 50 MiB.
+/// A transfer request holds up to about 50 MiB, apart from the large parts of a multipart upload.
 const MAX_TRANSFER_COUNT: usize = 16;
 const MAX_TENANT_TRANSFER_COUNT: usize = 8;
 /// The small objects of one request that are in transit at once.
 pub const CONCURRENT_OBJECT_COUNT: usize = 16;
-const MAX_RETRY_COUNT: usize = 6;
+/// The retries of one request wait about 20 s in all, since another node would find the server as
+/// busy as this one does.
+const MAX_RETRY_COUNT: usize = 8;
+const BACKOFF: BackoffConfig = BackoffConfig {
+    init_backoff: Duration::from_millis(200),
+    max_backoff: Duration::from_secs(10),
+    base: 3.5,
+};
+/// A retry has the signature of the first attempt, which a server may refuse after five minutes.
+const RETRY_TIMEOUT: Duration = Duration::from_secs(180);
 /// The limit of S3.
 const MAX_KEY_BYTES: usize = 1024;
 const MAX_TOKEN_BYTES: usize = 8192;
@@ -48,7 +56,7 @@ pub struct BucketService {
     allowed_endpoints: Vec<BucketEndpoint>,
     /// Created on first use, since it loads the system's certificates.
     connector: OnceLock<Connector>,
-    leases: OnceLock<Arc<LeaseTable>>,
+    large_part_permits: Arc<Semaphore>,
     transfer_permits: Arc<Semaphore>,
     tenant_permits: Mutex<Map<TenantId, Arc<Semaphore>>>,
 }
@@ -87,7 +95,7 @@ impl BucketService {
         Self {
             allowed_endpoints,
             connector: OnceLock::new(),
-            leases: OnceLock::new(),
+            large_part_permits: Arc::new(Semaphore::new(multipart::MAX_LARGE_PART_MIB as usize)),
             transfer_permits: Arc::new(Semaphore::new(MAX_TRANSFER_COUNT)),
             tenant_permits: Mutex::default(),
         }
@@ -95,14 +103,6 @@ impl BucketService {
 
     /// Makes no request.
     pub fn open_bucket(&self, bucket: Bucket) -> Result<OpenBucket> {
-        self.open_bucket_until(bucket, None)
-    }
-
-    fn open_bucket_until(
-        &self,
-        bucket: Bucket,
-        deadline: Option<WriteDeadline>,
-    ) -> Result<OpenBucket> {
         check_bucket(&bucket)?;
         let endpoint: BucketEndpoint =
             bucket.get_endpoint().parse().map_err(ApiError::from_invalid_input)?;
@@ -124,23 +124,30 @@ impl BucketService {
             None => AwsCredential { key_id: String::new(), secret_key: String::new(), token: None },
         };
         let bucket = Bucket { credentials: None, ..bucket };
-        // The timeout runs from a request's start, and must let a long download resume.
-        let retry_timeout = Duration::from_secs(24 * 3600);
-        let retries = RetryConfig { max_retries: MAX_RETRY_COUNT, retry_timeout, ..<_>::default() };
+        let retries = RetryConfig {
+            backoff: BACKOFF,
+            max_retries: MAX_RETRY_COUNT,
+            retry_timeout: RETRY_TIMEOUT,
+        };
         let connector = self.connector.get_or_init(|| Connector::new(&self.allowed_endpoints));
-        let unleased_connector = connector.clone();
-        let connector =
-            deadline.map_or_else(|| connector.clone(), |end| connector.with_deadline(end));
         let builder = AmazonS3Builder::new()
             .with_endpoint(endpoint.to_string())
             .with_bucket_name(&bucket.name)
             .with_region(bucket.get_region())
             .with_credentials(Arc::new(StaticCredentialProvider::new(credential)))
             .with_skip_signature(is_anonymous)
-            .with_retry(retries);
-        let store = builder.clone().with_http_connector(connector.clone()).build();
-        let store = store.map_err(ApiError::from_invalid_input)?;
-        Ok(OpenBucket { store, builder, connector, unleased_connector, bucket })
+            .with_http_connector(connector.clone())
+            .with_retry(RetryConfig { max_retries: 0, ..retries.clone() });
+        let build_store =
+            |builder: AmazonS3Builder| builder.build().map_err(ApiError::from_invalid_input);
+        Ok(OpenBucket {
+            store: build_store(builder.clone().with_retry(retries))?,
+            single_attempt_store: build_store(builder.clone())?,
+            builder,
+            connector: connector.clone(),
+            large_part_permits: self.large_part_permits.clone(),
+            bucket,
+        })
     }
 
     /// Waits instead of refusing, since a transfer can outlast a client's retries.
@@ -154,10 +161,12 @@ impl BucketService {
 
 pub struct OpenBucket {
     store: AmazonS3,
-    /// `store` is built from this and `connector`.
+    /// For a request that changes an object, whose condition is checked before each retry.
+    single_attempt_store: AmazonS3,
+    /// Of `single_attempt_store`.
     builder: AmazonS3Builder,
     connector: Connector,
-    unleased_connector: Connector,
+    large_part_permits: Arc<Semaphore>,
     /// Without its credentials.
     bucket: Bucket,
 }
@@ -181,10 +190,6 @@ fn find_refusal(error: &object_store::Error) -> Option<&Refusal> {
 }
 
 impl OpenBucket {
-    fn build_store(&self, connector: Connector) -> object_store::Result<AmazonS3> {
-        self.builder.clone().with_http_connector(connector).build()
-    }
-
     fn parse_key(&self, key: &str) -> Result<Path> {
         let path = Path::parse(key).ok().filter(|path| path.as_ref() == key);
         path.filter(|_| (1..=MAX_KEY_BYTES).contains(&key.len())).ok_or_else(|| {
@@ -199,7 +204,7 @@ impl OpenBucket {
     fn convert_error(&self, key: &str, error: object_store::Error) -> ApiError {
         let url = self.bucket.format_url(key);
         let (code, cause) = match (find_refusal(&error), &error) {
-            (Some(refusal), _) if refusal.is_absent_upload() => {
+            (Some(refusal), _) if refusal.classify_write() == WriteRefusal::Conflict => {
                 (ErrorCode::Unavailable, refusal.to_string())
             }
             (Some(refusal), _) if refusal.is_absence() => {

@@ -4,11 +4,12 @@ use crate::Gateway;
 use crate::authentication::Caller;
 use crate::buckets::CONCURRENT_OBJECT_COUNT;
 use crate::error::{ApiError, Result};
+use axum::response::{IntoResponse, Response};
 use axum::{Json, body::Body, extract::State, http::StatusCode};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use hashfold_client::api::{
-    BucketDescribeRequest, BucketIngestRequest, BucketLease, BucketLeaseRequest, BucketListRequest,
+    BucketCreateRequest, BucketDescribeRequest, BucketIngestRequest, BucketListRequest,
     BucketObject, BucketPage, BucketReadRequest, BucketWriteRequest, ErrorCode,
     MAX_BUCKET_BATCH_LENGTH, ObjectRecord,
 };
@@ -16,6 +17,7 @@ use hashfold_node::Uploader;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 const MAX_READ_BYTES: u64 = 16 << 20;
+const MAX_TEXT_BYTES: u64 = 4096;
 
 pub fn create_routes() -> OpenApiRouter<Gateway> {
     OpenApiRouter::new()
@@ -23,7 +25,7 @@ pub fn create_routes() -> OpenApiRouter<Gateway> {
         .routes(routes!(describe_bucket_objects))
         .routes(routes!(read_bucket_range))
         .routes(routes!(ingest_bucket_objects))
-        .routes(routes!(renew_bucket_lease))
+        .routes(routes!(create_bucket_object))
         .routes(routes!(write_bucket_objects))
 }
 
@@ -117,38 +119,44 @@ async fn ingest_bucket_objects(
     Ok(Json(handles.into_iter().map(Into::into).collect()))
 }
 
-/// Get or renew a lease for writes to a bucket
+/// Create a small object in a bucket, unless its key has other contents
 #[utoipa::path(
-    post, path = "/v1/buckets/lease", request_body = BucketLeaseRequest,
-    responses((status = 200, body = BucketLease))
+    post, path = "/v1/buckets/create", request_body = BucketCreateRequest,
+    responses((status = 204, description = "The object holds the text"))
 )]
-async fn renew_bucket_lease(
-    State(gateway): State<Gateway>,
-    caller: Caller,
-    body: Body,
-) -> Result<Json<BucketLease>> {
-    caller.require_submitter()?;
-    let BucketLeaseRequest { lease } = gateway.read_json(caller.tenant, body).await?;
-    Ok(Json(match lease {
-        Some(lease) => gateway.renew_lease(lease).await?.0,
-        None => gateway.issue_lease(),
-    }))
-}
-
-/// Write stored blobs to a bucket
-#[utoipa::path(
-    post, path = "/v1/buckets/write", request_body = BucketWriteRequest,
-    responses((status = 204, description = "Every object is written"))
-)]
-async fn write_bucket_objects(
+async fn create_bucket_object(
     State(gateway): State<Gateway>,
     caller: Caller,
     body: Body,
 ) -> Result<StatusCode> {
     caller.require_submitter()?;
-    let BucketWriteRequest { bucket, writes, lease } =
+    let BucketCreateRequest { bucket, key, text } = gateway.read_json(caller.tenant, body).await?;
+    check_limit("the length of text", text.len() as u64, MAX_TEXT_BYTES)?;
+    gateway.buckets.open_bucket(bucket)?.create_object(&key, text).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Write stored blobs to a bucket
+#[utoipa::path(
+    post, path = "/v1/buckets/write", request_body = BucketWriteRequest,
+    responses(
+        (status = 200, body = Vec<u64>, description = "With `returns_sizes`: each object's size"),
+        (status = 204, description = "Every object is written")
+    )
+)]
+async fn write_bucket_objects(
+    State(gateway): State<Gateway>,
+    caller: Caller,
+    body: Body,
+) -> Result<Response> {
+    caller.require_submitter()?;
+    let BucketWriteRequest { bucket, writes, returns_sizes } =
         gateway.read_json(caller.tenant, body).await?;
     check_batch(&writes)?;
-    gateway.write_objects(caller.tenant, bucket, &writes, lease).await?;
-    Ok(StatusCode::NO_CONTENT)
+    let bucket = gateway.buckets.open_bucket(bucket)?;
+    let sizes = gateway.write_objects(caller.tenant, &bucket, &writes).await?;
+    Ok(match returns_sizes {
+        true => Json(sizes).into_response(),
+        false => StatusCode::NO_CONTENT.into_response(),
+    })
 }

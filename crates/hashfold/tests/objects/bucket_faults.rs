@@ -3,12 +3,13 @@
 use crate::buckets::{Fixture, SESSION_TOKEN};
 use crate::common::s3_server::{Fault, wait_for_cache_expiry};
 use crate::common::{Cluster, generate_bytes};
-use hashfold_client::api::BUCKET_LEASE_DURATION;
 use parking_lot::Mutex;
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::{Arc, mpsc};
-use std::{fs, process::Stdio, thread};
+use std::{fs, process::Stdio, thread, time::Duration};
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Receives the node's connection of a request, and may keep it from the client.
 type Interceptor = dyn Fn(&str, TcpStream) -> Option<TcpStream> + Send + Sync;
@@ -72,7 +73,7 @@ fn check_abandoned_write(kills_client: bool) {
     let endpoint = start_load_balancer(&fixture.cluster, move |head, node| {
         let is_write = head.starts_with("POST /v1/buckets/write");
         let Some(arrivals) = arrivals.lock().take_if(|_| is_write) else { return Some(node) };
-        _ = arrivals.recv_timeout(BUCKET_LEASE_DURATION);
+        _ = arrivals.recv_timeout(REQUEST_TIMEOUT);
         connection_sender.send(node).unwrap();
         _ = kills.lock().recv();
         None
@@ -93,7 +94,7 @@ fn check_abandoned_write(kills_client: bool) {
     drop(release_sender);
     let reply = io::read_to_string(abandoned_connection).unwrap();
     assert_eq!(fixture.storage.read_file("root/data/result"), b"new");
-    assert!(reply.contains("lease"), "{reply}");
+    assert!(reply.contains("was not replaced"), "{reply}");
 }
 
 #[test]
@@ -110,21 +111,38 @@ fn a_write_of_a_killed_client_does_not_replace_a_newer_object() {
 
 #[test]
 #[ignore = "needs rclone 1.65 or later"]
-fn a_slow_write_renews_its_lease_through_any_node() {
+fn a_conflict_is_repeated_with_its_condition_and_a_new_multipart_upload() {
     let fixture = Fixture::start();
-    let hash = put_contents(&fixture, "slow");
-    fixture.server.inject_faults(|head| {
-        head.starts_with("PUT").then(|| {
-            Fault::Defer(Box::new(|| {
-                thread::sleep(BUCKET_LEASE_DURATION.mul_f64(1.5));
-                None
-            }))
-        })
-    });
-    let endpoint = start_load_balancer(&fixture.cluster, |_, node| Some(node));
-    let arguments = ["get", &hash, "-o", "s3://data/result"];
-    fixture.run_with(&arguments, &[("HASHFOLD_ENDPOINT", &endpoint)]).expect_status(0);
-    assert_eq!(fixture.storage.read_file("root/data/result"), b"slow");
+    for (name, size, expected_upload_count) in [("single", 9, 0), ("multipart", 9 << 20, 4)] {
+        let contents = generate_bytes(size, 0);
+        let is_final = |head: &str| is_completion(head) || head.starts_with("PUT /data/single");
+        let mut bodies = vec!["<Error><Code>ConditionalRequestConflict</Code></Error>"; 3];
+        fixture.server.inject_faults(move |head| {
+            create_response("409 Conflict", is_final(head).then(|| bodies.pop())??)
+        });
+        let (hash, url) = (put_contents(&fixture, &contents), format!("s3://data/{name}"));
+        fixture.run_command(&["get", &hash, "-o", &url]).expect_status(0);
+        assert!(fixture.storage.read_file(&format!("root/data/{name}")) == contents);
+        let heads = fixture.server.take_requests();
+        let final_heads = heads.iter().filter(|head| is_final(head));
+        let conditions = final_heads.map(|head| head.contains("if-none-match: *"));
+        assert_eq!(conditions.collect::<Vec<_>>(), [true; 4]);
+        let upload_count = heads.iter().filter(|head| head.contains("?uploads")).count();
+        assert_eq!(upload_count, expected_upload_count);
+    }
+}
+
+#[test]
+#[ignore = "needs rclone 1.65 or later"]
+fn a_download_that_makes_progress_outlasts_the_retries_of_one_request() {
+    let fixture = Fixture::start();
+    let contents = generate_bytes(6 << 20, 0);
+    fixture.storage.write_file("root/data/large", &contents);
+    let select = |head: &str| head.starts_with("GET").then_some(Fault::Disconnect(600 << 10));
+    fixture.server.inject_faults(select);
+    assert_eq!(fixture.put_path("s3://data/large"), crate::common::hash_blob(&contents));
+    let heads = fixture.server.take_requests();
+    assert_eq!(heads.iter().filter(|head| head.starts_with("GET")).count(), 11);
 }
 
 #[test]
@@ -293,8 +311,7 @@ fn an_abandoned_multipart_upload_is_aborted_before_its_delayed_completion() {
     let completion = get_target(heads.recv().unwrap());
     client.kill().unwrap();
     client.wait().unwrap();
-    let timeout = 15 * BUCKET_LEASE_DURATION;
-    let mut later_heads = std::iter::from_fn(|| heads.recv_timeout(timeout).ok());
+    let mut later_heads = std::iter::from_fn(|| heads.recv_timeout(REQUEST_TIMEOUT).ok());
     assert!(later_heads.any(|head| head.starts_with("DELETE") && get_target(head) == completion));
 }
 

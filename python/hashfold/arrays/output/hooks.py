@@ -19,7 +19,7 @@ from xarray.backends import writers
 from xarray.backends.common import ArrayWriter, _normalize_path
 from xarray.core.utils import is_remote_uri
 
-from hashfold.arrays.output import zarr_output
+from hashfold.arrays.output import remote_targets, zarr_output
 from hashfold.arrays.output.computing import (
     compute_into_memory,
     compute_object,
@@ -30,9 +30,9 @@ from hashfold.arrays.output.computing import (
 from hashfold.arrays.output.staging import stage_files
 from hashfold.arrays.output.value_hooks import is_staged
 from hashfold.arrays.output.zarr_hooks import write_staged_store
-from hashfold.arrays.output.zarr_merging import ConcurrentWriteError
 from hashfold.arrays.storage import set_variable
 from hashfold.arrays.xarray_hooks import Original, install_hook, is_lazy
+from hashfold.errors import ConcurrentWriteError
 
 WRITABLE_TYPES = (xr.Dataset, xr.DataArray, xr.DataTree)
 
@@ -158,16 +158,42 @@ def may_omit_chunks(item: Any, options: Mapping[str, Any]) -> bool:
     return any(encoding.get("write_empty_chunks") is False for encoding in encodings)
 
 
+def write_remote_zarr(
+    original: Original, item: Any, options: dict[str, Any], target: remote_targets.RemoteTarget
+) -> Any:
+    """A result for a bucket stays on the nodes. Dask's tasks run at once, in this process."""
+    target.check_options(options)
+    lazy_bytes = sum(variable.nbytes for variable in list_all_variables(item) if is_lazy(variable))
+    is_large = lazy_bytes > zarr_output.MIN_STREAMED_BYTES
+    if target.is_session() and is_deferred(item, options) and not is_large:
+        # The caller commits the session, after the tasks or, for a template, without them.
+        computed = compute_object(item, compute_into_memory)
+        with set_variable(is_staged, True):
+            return original(computed, **options)
+    is_streamed = is_large or (lazy_bytes > 0 and target.is_in_bucket())
+    computed = compute_object(item, compute_on_cluster if is_streamed else compute_into_memory)
+    store_options = dict(options.get("chunkmanager_store_kwargs") or {})
+    store_options["scheduler"] = choose_local_scheduler(get_dask_scheduler(computed, store_options))
+    overrides = {"compute": True, "chunkmanager_store_kwargs": store_options}
+    writes_all_chunks = options.get("compute", True) and not may_omit_chunks(computed, options)
+    if writes_all_chunks:
+        overrides["write_empty_chunks"] = True
+    write_store = functools.partial(original, computed, **options | overrides)
+    call = remote_targets.ZarrCall(write_store, options, writes_all_chunks, is_streamed)
+    return create_result(options, target.write_dataset(call))
+
+
 @install_hook("to_zarr", *WRITABLE_TYPES)
 def write_zarr(original: Original, item: Any, /, *args: Any, **options: Any) -> Any:
-    """A large result, or one for a bucket, stays out of memory."""
+    """A large result stays out of memory."""
     if zarr_output.current_writer.get() is not None or not has_results(item):
         return original(item, *args, **options)
     options = bind_options(original, item, *args, **options)
     target, storage_options = options.get("store"), options.get("storage_options")
-    url = target if isinstance(target, str) and target.startswith("s3://") else None
+    if (remote := remote_targets.find_target(target, storage_options)) is not None:
+        return write_remote_zarr(original, item, options, remote)
     lazy_bytes = sum(variable.nbytes for variable in list_all_variables(item) if is_lazy(variable))
-    is_streamed = lazy_bytes > (0 if url else zarr_output.MIN_STREAMED_BYTES)
+    is_streamed = lazy_bytes > zarr_output.MIN_STREAMED_BYTES
     computed = compute_object(item, compute_on_cluster if is_streamed else compute_into_memory)
     store_options = options.get("chunkmanager_store_kwargs") or {}
     scheduler = get_dask_scheduler(computed, store_options)
@@ -187,9 +213,7 @@ def write_zarr(original: Original, item: Any, /, *args: Any, **options: Any) -> 
         write_store,
         target,
         storage_options,
-        url if is_streamed else None,
         writes_all_chunks,
-        options.get("mode") in ("w", "w-", None) and options.get("region") is None,
     )
     # An append's chunks depend on the store's length.
     if options.get("append_dim") is None:

@@ -6,13 +6,12 @@ import json
 import os
 import re
 import shutil
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 from zarr.storage import LocalStore, MemoryStore
 
 from hashfold.arrays.output.staged_store import (
-    KeyWriter,
     StagedStore,
     is_under,
     rank_key,
@@ -165,7 +164,7 @@ class StagedDirectory(StagedStore):
                 (self._root / key).parent.mkdir(parents=True, exist_ok=True)
                 self._mover.replace_path(self._staged.root / key, self._root / key, self._directory)
 
-    def commit_changes(self, direct_keys: Collection[str], write_keys: KeyWriter) -> None:
+    def commit_changes(self) -> None:
         for key in self._staged_keys:
             if not (self._staged.root / key).is_file():
                 raise HashfoldError(f"{self._staged.root / key} was deleted during the write")

@@ -24,21 +24,17 @@ from hashfold.arrays.output.transactions import (
     TRANSACTION_PREFIX,
 )
 from hashfold.arrays.output.zarr_merging import (
-    ConcurrentWriteError,
     has_consolidated_metadata,
     merge_documents,
 )
 from hashfold.arrays.zarr_store import MANIFEST_PATTERN
-from hashfold.errors import HashfoldError
+from hashfold.errors import ConcurrentWriteError, HashfoldError
 
 # In the order of publication. A reader finds a node by the later ones.
 METADATA_NAMES = (".zattrs", ".zarray", ".zgroup", "zarr.json", ".zmetadata")
 REQUEST_THREAD_COUNT = 16
 # A *placeholder* starts and ends with this, so that no codec decodes it, and no shard index either.
 PLACEHOLDER_MARK = b"<hashfold: the write of this chunk was interrupted; repeat it>"
-
-# Writes objects to the target store without this process, given their keys.
-KeyWriter = Callable[[Collection[str]], None]
 
 
 def list_prefixes(key: str) -> Iterator[str]:
@@ -107,8 +103,6 @@ class StagedStore(Store):
     """Reads as `target` would after the changes. `directory` holds them, and the backups."""
 
     supports_writes = supports_deletes = supports_listing = True
-    # Whether new chunks reach a target that other processes share before the commit.
-    writes_chunks_early = False
 
     def __init__(self, target: Store, directory: Path) -> None:
         super().__init__()
@@ -213,19 +207,6 @@ class StagedStore(Store):
             if not name.startswith(TRANSACTION_PREFIX):
                 yield name
 
-    def choose_key_encoding(
-        self, path: str, zarr_format: Any, consolidates: bool, ndim: int
-    ) -> dict[str, Any]:
-        """The encoding options of the new array `path` that keep it from the earlier one's keys."""
-        return {}
-
-    def get_described_array(self, path: str) -> Any:
-        """The replaced array `path` if an ancestor's metadata still describes it, or `None`."""
-        return None
-
-    def prepare_array(self, path: str) -> None:
-        """Called before any chunk of the array `path` is written."""
-
     def _acquire_lock(self) -> contextlib.AbstractContextManager[None]:
         raise NotImplementedError
 
@@ -316,11 +297,7 @@ class StagedStore(Store):
             contents = b"replaced:" + (b"" if earlier is None else earlier.to_bytes())
         return create_buffer(PLACEHOLDER_MARK + contents + PLACEHOLDER_MARK)
 
-    def publish_manifests(self) -> None:
-        """Called before the streamed chunks are written."""
-
-    def commit_changes(self, direct_keys: Collection[str], write_keys: KeyWriter) -> None:
-        """Publishes the changes, and the objects `direct_keys`, which `write_keys` writes."""
+    def commit_changes(self) -> None:
         raise NotImplementedError
 
     def _undo_changes(self) -> None:

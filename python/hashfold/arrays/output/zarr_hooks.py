@@ -10,7 +10,6 @@ from xarray.backends.common import ArrayWriter
 from zarr.storage import StorePath
 
 from hashfold.arrays.output import appending, zarr_output
-from hashfold.arrays.output.staging import unwind_before_termination
 from hashfold.arrays.output.value_hooks import update_stored_units
 from hashfold.arrays.results import (
     COMPUTATION_ATTRIBUTE,
@@ -19,32 +18,13 @@ from hashfold.arrays.storage import set_variable
 from hashfold.arrays.xarray_hooks import Original, install_hook, is_lazy
 
 
-def choose_encodings(
-    writer: zarr_output.ZarrWriter, store: Any, variables: Any, explicit_names: Collection[Any]
-) -> None:
-    """The call's `encoding` has the variables `explicit_names`."""
-    zarr_format = store.zarr_group.metadata.zarr_format
+def choose_encodings(writer: zarr_output.ZarrWriter, store: Any, variables: Any) -> None:
+    defaults = writer.choose_encoding(store.zarr_group.metadata.zarr_format)
     existing_names = () if store._mode == "w" else store.array_keys()
     for name, variable in variables.items():
-        if name in existing_names:
-            continue
-        path = (store.zarr_group.store_path / str(name)).path
-        defaults = writer.store.choose_key_encoding(
-            path, zarr_format, store._consolidate_on_close, variable.ndim
-        )
-        # An ancestor's readers decode the new chunks by the metadata of this array.
-        earlier = writer.store.get_described_array(path)
-        if not variable.encoding.keys() & {"compressor", "compressors"}:
-            if earlier is not None:
-                defaults["compressors"] = earlier.compressors
-            elif is_lazy(variable):
-                defaults |= writer.choose_encoding(zarr_format)
-        variable.encoding = defaults | variable.encoding
-        has_layout = (variable.chunks and not is_lazy(variable)) or (
-            name in explicit_names and variable.encoding.keys() & {"chunks", "shards"}
-        )
-        if earlier is not None and earlier.shape == variable.shape and not has_layout:
-            variable.encoding |= {"chunks": earlier.chunks, "shards": earlier.shards}
+        has_compressors = variable.encoding.keys() & {"compressor", "compressors"}
+        if name not in existing_names and is_lazy(variable) and not has_compressors:
+            variable.encoding = defaults | variable.encoding
 
 
 def keep_manifests_valid(store: Any, variables: Any, existing: Mapping[str, Any]) -> None:
@@ -90,7 +70,7 @@ def write_zarr_variables(
                 writer.store.fixed_arrays.update({item.path: item for item in existing.values()})
         if existing:
             appending.check_time_units(store, variables)
-        choose_encodings(writer, store, variables, check_encoding_set)
+        choose_encodings(writer, store, variables)
     else:
         keep_manifests_valid(store, variables, existing)
     lazy_variables = {name: item for name, item in variables.items() if is_lazy(item)}
@@ -133,22 +113,16 @@ def write_staged_store(
     write_store: Callable[..., Any],
     target: Any,
     storage_options: Any,
-    direct_url: str | None,
     writes_all_chunks: bool,
-    creates_group: bool,
     holds_lock: bool,
 ) -> Any:
     """Without `holds_lock`, other writers may be excluded only from the commit."""
     store, path = zarr_output.stage_store(target, storage_options)
-    writer, signal_handlers = None, contextlib.ExitStack()
+    writer = None
     try:
-        if store.writes_chunks_early:
-            # A later array of the same name would adopt the chunks that a signal left.
-            signal_handlers.enter_context(unwind_before_termination())
-        # Two writers that create one group in a bucket would write and delete the same keys.
-        if holds_lock or (creates_group and store.writes_chunks_early):
+        if holds_lock:
             store.lock_target()
-        writer = zarr_output.ZarrWriter(store, direct_url, storage_options or {}, writes_all_chunks)
+        writer = zarr_output.ZarrWriter(store, writes_all_chunks)
         with set_variable(zarr_output.current_writer, writer):
             result = write_store(
                 store=StorePath(store, path) if path else store, storage_options=None
@@ -163,8 +137,7 @@ def write_staged_store(
                 writer.restore_attributes()
         raise
     finally:
-        with signal_handlers:
-            store.unlock_target()
+        store.unlock_target()
     store.remove_directory()
     group = result.zarr_group
     result.zarr_group = zarr.Group(

@@ -3,13 +3,9 @@
 import json
 from typing import Any
 
-from hashfold.errors import HashfoldError
+from hashfold.errors import ConcurrentWriteError
 
 ABSENT = object()
-
-
-class ConcurrentWriteError(HashfoldError):
-    """A write depends on something that another writer has changed since."""
 
 
 def merge_values(base: Any, own: Any, other: Any) -> Any:

@@ -1,56 +1,48 @@
 """Writes results to Zarr stores without holding them in the client's memory.
 
 xarray writes the metadata and the coordinates, and hands each lazy variable's encoded expression
-to a `ZarrWriter`. The nodes write whole chunks to a bucket themselves. Other chunks pass through
-the client, a batch of tiles at a time. No reader sees any of it before the `StagedStore` commits.
+to a `ZarrWriter`, which downloads a batch of tiles at a time. No reader sees any of it before the
+`StagedStore` commits.
 """
 
 import itertools
 import json
-import warnings
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Mapping
 from contextvars import ContextVar
 from pathlib import Path
 from typing import Any, NamedTuple
 
-import numcodecs
 import numpy as np
 import zarr
 from xarray.backends.zarr import _get_mappers
 from xarray.core.utils import is_remote_uri
 from zarr.abc.store import Store
-from zarr.codecs import GzipCodec
 from zarr.core.buffer import Buffer, default_buffer_prototype
 from zarr.core.sync import collect_aiterator, sync
 from zarr.storage import FsspecStore, LocalStore, StorePath
 from zarr.storage._common import make_store_path
 
 from hashfold import _native
-from hashfold.arrays import blocks, views
+from hashfold.arrays import blocks
 from hashfold.arrays.array import LazyArray
-from hashfold.arrays.expressions import Constant, Expression, Reduction, Tiled
-from hashfold.arrays.file_systems import create_bucket_file_system, has_outdated_endpoint
+from hashfold.arrays.expressions import Expression, Reduction, Tiled
+from hashfold.arrays.icechunk_session import is_icechunk_store
 from hashfold.arrays.output.staged_directory import StagedDirectory
-from hashfold.arrays.output.staged_object_store import StagedObjectStore
+from hashfold.arrays.output.staged_memory_store import StagedMemoryStore
 from hashfold.arrays.output.staged_store import (
     StagedStore,
     is_manifest,
     read_bytes,
     read_value,
 )
-from hashfold.arrays.output.staging import defer_termination
 from hashfold.arrays.planner import Plan, Tile, get_tile_slices
 from hashfold.arrays.rechunking import set_boundaries
 from hashfold.arrays.results import COMPUTATION_ATTRIBUTE
 from hashfold.arrays.zarr_store import MANIFEST_NAME
 from hashfold.client import Client, get_default_client
-from hashfold.errors import ForbiddenError, InvalidInputError
 
 # Smaller results are computed into memory, and written by xarray alone.
 MIN_STREAMED_BYTES = 64 << 20
-# Higher levels take several times as long, and gain little on floating-point data.
-GZIP_LEVEL = 1
-LITTLE_ENDIAN_CODECS = ({"name": "bytes"}, {"name": "bytes", "configuration": {"endian": "little"}})
 
 
 class Write(NamedTuple):
@@ -97,7 +89,9 @@ def record_region(target: Any, start: list[int], shape: tuple[int, ...], is_shar
 
 
 def has_manifest(target: Any) -> bool:
-    return bool(sync((target.store_path / MANIFEST_NAME).exists()))
+    """Icechunk refuses a key that Zarr does not define."""
+    path = target.store_path / MANIFEST_NAME
+    return not is_icechunk_store(target.store) and bool(sync(path.exists()))
 
 
 def remove_manifests(target: Any) -> None:
@@ -141,21 +135,6 @@ def set_attribute(
             write_json(StorePath(store, name), document)
 
 
-def find_gzip_levels(target: Any) -> list[int] | None:
-    """Returns `None` unless a chunk is its values in a tile's layout, under at most one gzip."""
-    metadata = target.metadata.to_dict()
-    if target.metadata.zarr_format == 2:
-        is_plain = metadata["order"] == "C" and not metadata["filters"]
-        is_plain &= not target.dtype.str.startswith(">")
-        codecs = [(item["id"], item) for item in filter(None, [metadata["compressor"]])]
-    else:
-        is_plain = metadata["codecs"][0] in LITTLE_ENDIAN_CODECS
-        codecs = [(item["name"], item.get("configuration")) for item in metadata["codecs"][1:]]
-    levels = [options["level"] for name, options in codecs if name == "gzip"]
-    is_supported = is_plain and len(levels) == len(codecs) <= 1
-    return levels if is_supported and all(0 <= level <= 9 for level in levels) else None
-
-
 def cut_axes(write: Write, lengths: Any) -> blocks.Boundaries:
     """Cuts the expression wherever its index in the target is a multiple of `lengths`."""
     axes = zip(write.start, write.expression.shape, lengths, strict=True)
@@ -174,28 +153,6 @@ def create_tiles(expression: Expression, boundaries: blocks.Boundaries) -> Tiled
     )
 
 
-def plan_whole_chunks(write: Write) -> Tiled | None:
-    """One padded tile for each chunk, or `None` if the nodes cannot write the chunks."""
-    expression, target, start = write
-    axes = list(zip(start, expression.shape, target.chunks, target.shape, strict=True))
-    is_aligned = all(
-        index % step == 0 and (length % step == 0 or index + length == end)
-        for index, length, step, end in axes
-    )
-    is_small = np.prod(target.chunks, dtype=float) <= blocks.MAX_BLOCK_RESULTS * 4
-    is_same_type = expression.dtype == target.dtype
-    if not (is_aligned and is_small and is_same_type) or find_gzip_levels(target) is None:
-        return None
-    fill_value = np.array(target.fill_value or 0, expression.dtype)
-    if Constant(fill_value).has_inexact_integers:
-        return None
-    for axis, (_, length, step, _) in enumerate(axes):
-        shape = (*expression.shape[:axis], -length % step, *expression.shape[axis + 1 :])
-        padding = Constant(np.broadcast_to(fill_value, shape))
-        expression = views.concatenate_expressions([expression, padding], axis)
-    return create_tiles(expression, cut_axes(Write(expression, target, start), target.chunks))
-
-
 def plan_client_tiles(write: Write) -> Tiled:
     """Tiles of whole chunks where possible, so that no chunk is read back and written again."""
     expression, target, _ = write
@@ -208,6 +165,12 @@ def plan_client_tiles(write: Write) -> Tiled:
         return own_tiles
     groups = blocks.group_chunks(target.shape, chunk_shape)
     return create_tiles(expression, cut_axes(write, blocks.get_block_shape(groups)))
+
+
+def locate_tile(root: Tiled, tile: Tile, start: list[int]) -> tuple[slice, ...]:
+    """The region of `tile` in an array in which `root` begins at `start`."""
+    keys = zip(get_tile_slices(root, tile.coordinates), start, strict=True)
+    return tuple(slice(key.start + at, key.stop + at) for key, at in keys)
 
 
 def has_equal_values(staged: Any, store: Store) -> bool:
@@ -233,34 +196,19 @@ def stage_store(store: Any, storage_options: Mapping[str, Any] | None) -> tuple[
         return StagedDirectory(Path(store)), ""
     options = None if storage_options is None else dict(storage_options)
     location = sync(make_store_path(store, storage_options=options))
-    is_bucket_url = isinstance(store, str) and store.startswith("s3://")
-    if (
-        is_bucket_url
-        and isinstance(location.store, FsspecStore)
-        and has_outdated_endpoint(location.store.fs)
-    ):
-        # The nodes would write the chunks to one server, and s3fs the metadata to another.
-        location.store.fs.clear_instance_cache()
-        location = sync(make_store_path(store, storage_options=options))
     location.store._check_writable()
     if type(location.store) is LocalStore:
         return StagedDirectory(location.store.root), location.path
     if isinstance(location.store, FsspecStore) and location.store.fs.protocol == ("file", "local"):
         return StagedDirectory(Path(location.store.path)), location.path
     sync(location.store._ensure_open())
-    return StagedObjectStore(location.store), location.path
+    return StagedMemoryStore(location.store), location.path
 
 
 class ZarrWriter:
-    """Takes the writes of one `to_zarr` call to `store`. `url` is that of a bucket."""
+    """Takes the writes of one `to_zarr` call to `store`."""
 
-    def __init__(
-        self,
-        store: StagedStore,
-        url: str | None,
-        storage_options: Mapping[str, Any],
-        records_regions: bool,
-    ) -> None:
+    def __init__(self, store: StagedStore, records_regions: bool) -> None:
         self.store = store
         # Other stores may refuse a key that Zarr does not define.
         has_files = isinstance(store, StagedDirectory) or isinstance(store.target, FsspecStore)
@@ -271,34 +219,15 @@ class ZarrWriter:
         # The last arguments of the `set_computation` calls that bypass the staging.
         self.attribute_changes: list[tuple[str, int, str]] = []
         self._backups: list[Backup] = []
-        self._bucket, _, self._prefix = (url or "").removeprefix("s3://").partition("/")
-        self._file_system = create_bucket_file_system(storage_options) if url else None
-        try:
-            if self._file_system is not None:
-                self._connect_bucket().describe_object(MANIFEST_NAME)
-        except ForbiddenError as error:
-            warnings.warn(f"chunks pass through this client, because {error}", stacklevel=2)
-            self._file_system = None
-        except InvalidInputError:
-            # The credentials need not allow reading that key.
-            pass
-
-    def _connect_bucket(self) -> Any:
-        assert self._file_system is not None
-        return self._file_system.connect_bucket(self._bucket)
 
     def choose_encoding(self, zarr_format: int) -> dict[str, Any]:
         """The defaults of a new lazy array."""
-        if self._file_system is None:
-            return {}
-        gzip = GzipCodec if zarr_format == 3 else numcodecs.GZip
-        return {"compressors": (gzip(level=GZIP_LEVEL),)}
+        return {}
 
     def add_write(self, source: Any, target: Any, region: Any) -> bool:
         """Returns whether `finish_writes` will write `source`."""
         keys = zip(region or (), target.shape, strict=True)
         start = [key.indices(length)[0] for key, length in keys]
-        self.store.prepare_array(target.path)
         if target.path in self.store.static_paths and source.size > 0:
             self._static_arrays.append(target)
         axes = zip(start, source.shape, target.shape, target.shards or target.chunks, strict=True)
@@ -315,32 +244,10 @@ class ZarrWriter:
             self._writes.append(Write(source.expression, target, start))
         return isinstance(source, LazyArray)
 
-    def _list_chunk_writes(self, tiles: list[Tile], is_direct: list[bool]) -> Iterator[Any]:
-        levels = [find_gzip_levels(write.target) or [] for write in self._writes]
-        for index, coordinates, hash, offset, size in tiles:
-            if is_direct[index]:
-                _, target, start = self._writes[index]
-                axes = zip(coordinates, start, target.chunks, strict=True)
-                name = target.metadata.encode_chunk_key(tuple(i + at // n for i, at, n in axes))
-                yield f"{target.path}/{name}", hash, offset, size, next(iter(levels[index]), None)
-
     def finish_writes(self) -> None:
         """Runs the job that encodes the chunks, writes them, and commits the store's changes."""
-        chunk_writes = self._write_tiles(get_default_client()) if self._writes else {}
-
-        def write_keys(keys: Collection[str]) -> None:
-            prefix = f"{self._prefix.strip('/')}/".lstrip("/")
-            if keys:
-                objects = [(prefix + key, *chunk_writes[key]) for key in sorted(keys)]
-                connection = self._connect_bucket()
-                try:
-                    connection.write_objects(objects)
-                except BaseException:
-                    # An empty write waits for the abandoned leases, which must end before the undo.
-                    with defer_termination():
-                        connection.write_objects([])
-                    raise
-
+        if self._writes:
+            self._write_tiles(get_default_client())
         if isinstance(self.store, StagedDirectory) or self.store.has_shared_changes():
             self.store.lock_target()
         self.store.merge_metadata()
@@ -353,7 +260,7 @@ class ZarrWriter:
         )
         for path, zarr_format, _ in self.attribute_changes:
             set_computation(self.store.target, path, zarr_format, "", self._backups)
-        self.store.commit_changes(chunk_writes, write_keys)
+        self.store.commit_changes()
         self._backups.clear()
         for change in self.attribute_changes:
             set_computation(self.store.target, *change)
@@ -364,29 +271,12 @@ class ZarrWriter:
             if read_bytes(self.store.target, key) == json.dumps(replacement).encode():
                 sync(self.store.target.set(key, value))
 
-    def _write_tiles(self, client: Client) -> dict[str, Any]:
-        """Returns the chunks that are left for the nodes to write, by key."""
-        # A static array is staged, so that `has_equal_values` can read it.
-        chunk_roots = [
-            plan_whole_chunks(write)
-            if self._file_system and write.target.path not in self.store.static_paths
-            else None
-            for write in self._writes
-        ]
-        is_direct = [root is not None for root in chunk_roots]
-        pairs = zip(chunk_roots, self._writes, strict=True)
-        roots = [root or plan_client_tiles(write) for root, write in pairs]
+    def _write_tiles(self, client: Client) -> None:
+        roots = list(map(plan_client_tiles, self._writes))
         plan = Plan(roots, client)
-        tiles, _ = plan.compute_tiles(client)
-        self.store.publish_manifests()
-        client_tiles = [tile for tile in tiles if not is_direct[tile.root_index]]
-        for tile, values in plan.download_tiles(client_tiles, client):
+        for tile, values in plan.download_tiles(plan.compute_tiles(client)[0], client):
             _, target, start = self._writes[tile.root_index]
-            keys = zip(
-                get_tile_slices(roots[tile.root_index], tile.coordinates), start, strict=True
-            )
-            target[tuple(slice(key.start + at, key.stop + at) for key, at in keys)] = values
-        return {key: item for key, *item in self._list_chunk_writes(tiles, is_direct)}
+            target[locate_tile(roots[tile.root_index], tile, start)] = values
 
 
 # The writer of the `to_zarr` call that is running, if that call writes results.

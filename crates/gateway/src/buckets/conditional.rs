@@ -1,0 +1,187 @@
+//! Writes one object only while its key meets a [`WriteCondition`].
+//!
+//! The condition never changes during a write, so a node that has lost its client cannot replace
+//! what a later command wrote. The node checks it before each attempt, since some servers do not.
+
+use super::multipart::MIN_PART_BYTES;
+use super::{BACKOFF, MAX_RETRY_COUNT, OpenBucket, convert_metadata, find_refusal};
+use crate::error::{ApiError, Result};
+use bytes::Bytes;
+use flate2::write::GzDecoder;
+use futures::TryStreamExt;
+use futures::stream::BoxStream;
+use hashfold_client::api::{BucketObject, ErrorCode, WriteCondition};
+use object_store::{ObjectStore, ObjectStoreExt, PutMode, PutPayload, UpdateVersion, path::Path};
+use std::io::Write;
+
+pub(super) struct ObjectContents<'a> {
+    /// Before compression.
+    pub length: u64,
+    pub gzip_level: Option<u32>,
+    /// Streams the contents, compressed at the given gzip level.
+    pub create_stream: &'a (dyn Fn(Option<u32>) -> BoxStream<'a, Result<Bytes>> + Sync),
+}
+
+enum ConditionStatus {
+    /// With the mode that makes the server check it again.
+    Met(PutMode),
+    /// With the key's current object.
+    Unmet(Option<BucketObject>),
+}
+
+/// What a server's refusal of a conditional request means.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum WriteRefusal {
+    /// Another request for the key interfered. A multipart upload cannot be completed any more.
+    Conflict,
+    FalseCondition,
+    UnsupportedCondition,
+    Permanent,
+}
+
+impl OpenBucket {
+    /// An absent `condition` becomes the one that only the current version meets.
+    async fn check_condition(
+        &self,
+        path: &Path,
+        condition: &mut Option<WriteCondition>,
+    ) -> Result<ConditionStatus> {
+        let create_update =
+            |tag| PutMode::Update(UpdateVersion { e_tag: Some(tag), version: None });
+        let metadata = match self.store.head(path).await {
+            Ok(metadata) => Some(metadata),
+            Err(error) => match find_refusal(&error) {
+                Some(refusal) if refusal.is_absence() => None,
+                // The credentials need not allow reading, so only the server can check.
+                Some(_) => {
+                    return Ok(ConditionStatus::Met(match condition {
+                        Some(WriteCondition::Absent) => PutMode::Create,
+                        Some(WriteCondition::Version(tag)) => create_update(format!("\"{tag}\"")),
+                        None => PutMode::Overwrite,
+                    }));
+                }
+                None => return Err(self.convert_error(path.as_ref(), error)),
+            },
+        };
+        let mode = metadata.as_ref().map_or(PutMode::Create, |metadata| {
+            metadata.e_tag.clone().map_or(PutMode::Overwrite, create_update)
+        });
+        let current = metadata.map(convert_metadata);
+        let actual = WriteCondition::from_object(current.as_ref());
+        Ok(match *condition.get_or_insert_with(|| actual.clone()) == actual {
+            true => ConditionStatus::Met(mode),
+            false => ConditionStatus::Unmet(current),
+        })
+    }
+
+    /// Compares the bytes before compression, since versions of gzip differ in their output.
+    async fn has_contents(
+        &self,
+        object: &BucketObject,
+        contents: &ObjectContents<'_>,
+    ) -> Result<bool> {
+        let is_compressed = contents.gzip_level.is_some();
+        if !is_compressed && object.size != contents.length {
+            return Ok(false);
+        }
+        let mut decoder = GzDecoder::new(blake3::Hasher::new());
+        let mut chunks = Box::pin(self.stream_object(object).await?);
+        while let Some(chunk) = chunks.try_next().await? {
+            if !is_compressed {
+                decoder.get_mut().update(&chunk);
+            } else if decoder.write_all(&chunk).is_err()
+                || decoder.get_ref().count() > contents.length
+            {
+                return Ok(false);
+            }
+        }
+        if is_compressed && decoder.try_finish().is_err() {
+            return Ok(false);
+        }
+        let (mut chunks, mut expected) = ((contents.create_stream)(None), blake3::Hasher::new());
+        while let Some(chunk) = chunks.try_next().await? {
+            expected.update(&chunk);
+        }
+        Ok(decoder.get_ref().finalize() == expected.finalize())
+    }
+
+    /// An earlier attempt, of this request or of another, may have written `current`.
+    async fn accept_existing_object(
+        &self,
+        path: &Path,
+        current: Option<BucketObject>,
+        contents: &ObjectContents<'_>,
+    ) -> Result<u64> {
+        if let Some(object) = current
+            && Box::pin(self.has_contents(&object, contents)).await?
+        {
+            return Ok(object.size);
+        }
+        let url = self.bucket.format_url(path.as_ref());
+        let message = format!("another writer has changed {url}, so it was not replaced");
+        Err(ApiError::new(ErrorCode::Conflict, message))
+    }
+
+    /// Returns the size of the object, once `path` has `contents`.
+    pub(super) async fn write_conditionally(
+        &self,
+        path: &Path,
+        mut condition: Option<WriteCondition>,
+        contents: &ObjectContents<'_>,
+    ) -> Result<u64> {
+        let create_stream = || (contents.create_stream)(contents.gzip_level);
+        let is_multipart = contents.length > MIN_PART_BYTES;
+        let chunks: Vec<Bytes> =
+            if is_multipart { Vec::new() } else { create_stream().try_collect().await? };
+        let payload = PutPayload::from_iter(chunks);
+        let (mut upload, mut retry_count) = (None, 0);
+        let (mut sends_condition, mut mismatch_count) = (true, 0);
+        loop {
+            let mode = match self.check_condition(path, &mut condition).await? {
+                ConditionStatus::Met(mode) if sends_condition => mode,
+                ConditionStatus::Met(_) => PutMode::Overwrite,
+                ConditionStatus::Unmet(current) => {
+                    return self.accept_existing_object(path, current, contents).await;
+                }
+            };
+            let result = match &mut upload {
+                None if is_multipart => {
+                    upload = Some(self.put_parts(path, create_stream(), contents.length).await?);
+                    // The parts may have taken long, so the condition is checked again.
+                    continue;
+                }
+                None => {
+                    let options = mode.clone().into();
+                    let put = self.single_attempt_store.put_opts(path, payload.clone(), options);
+                    put.await.map(|_| payload.content_length() as u64)
+                }
+                Some(upload) => self.complete_upload(upload, &mode).await,
+            };
+            let error = match result {
+                Ok(size) => return Ok(size),
+                Err(error) => error,
+            };
+            let mut is_permanent = false;
+            match (find_refusal(&error).map(|refusal| refusal.classify_write()), mode) {
+                (None, _) | (Some(WriteRefusal::FalseCondition), PutMode::Create) => {}
+                (Some(WriteRefusal::Conflict), _) => upload = None,
+                (Some(WriteRefusal::Permanent), _) | (_, PutMode::Overwrite) => is_permanent = true,
+                (Some(WriteRefusal::UnsupportedCondition), _) => sends_condition = false,
+                // Some servers match no ETag, not even the one that they keep reporting.
+                (Some(WriteRefusal::FalseCondition), PutMode::Update(_)) => {
+                    let current = self.describe_object(path.as_ref()).await?;
+                    let actual = WriteCondition::from_object(current.as_ref());
+                    mismatch_count += usize::from(condition == Some(actual));
+                    sends_condition = mismatch_count < 3;
+                }
+            }
+            if is_permanent || retry_count == MAX_RETRY_COUNT {
+                return Err(self.convert_error(path.as_ref(), error));
+            }
+            let delay = BACKOFF.init_backoff * (1 << retry_count);
+            let jitter = rand::random_range(0.5..1.0);
+            tokio::time::sleep(delay.min(BACKOFF.max_backoff).mul_f64(jitter)).await;
+            retry_count += 1;
+        }
+    }
+}

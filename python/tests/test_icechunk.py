@@ -1,0 +1,318 @@
+"""Icechunk transactions and concurrent exports, on a server that enforces conditional writes."""
+
+import datetime
+import shutil
+import threading
+import uuid
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+import dask.array
+import hashfold
+import icechunk
+import numpy as np
+import pytest
+import xarray as xr
+from hashfold.arrays import icechunk_session
+from hashfold.arrays.output import export, icechunk_output
+from icechunk.xarray import to_icechunk
+from s3_servers import serve_bucket, serve_conditional_bucket
+from support import create_dataset
+
+pytestmark = [
+    pytest.mark.usefixtures("cluster"),
+    pytest.mark.skipif(not shutil.which("weed"), reason="weed is not on PATH"),
+    pytest.mark.xdist_group("icechunk"),
+]
+
+EAGER = create_dataset(6)
+
+
+@pytest.fixture(scope="module")
+def storage_options(tmp_path_factory: pytest.TempPathFactory) -> Iterator[dict[str, Any]]:
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("AWS_EC2_METADATA_DISABLED", "true")
+        patch.setenv("no_proxy", "127.0.0.1")
+        with serve_conditional_bucket(tmp_path_factory.mktemp("server")) as options:
+            yield options
+
+
+@pytest.fixture(scope="module")
+def cluster(storage_options: dict[str, Any]) -> Iterator[hashfold.Client]:
+    endpoints = [storage_options["endpoint_url"]]
+    with hashfold.LocalCluster(node_count=3, slot_count=2, bucket_endpoints=endpoints) as client:
+        yield client
+
+
+@pytest.fixture(scope="module")
+def lazy(tmp_path_factory: pytest.TempPathFactory) -> xr.Dataset:
+    EAGER.to_netcdf(path := tmp_path_factory.mktemp("input") / "input.nc")
+    return hashfold.open_dataset(path).chunk(time=2)
+
+
+@pytest.fixture
+def url() -> str:
+    return f"s3://bucket/{uuid.uuid4().hex}"
+
+
+def get_credentials() -> icechunk.S3StaticCredentials:
+    return icechunk.S3StaticCredentials(access_key_id="test", secret_access_key="test")
+
+
+def create_repository(url: str, endpoint: str, **credentials: Any) -> icechunk.Repository:
+    credentials = credentials or {"access_key_id": "test", "secret_access_key": "test"}
+    storage = icechunk.s3_storage(
+        bucket="bucket",
+        prefix=url.removeprefix("s3://bucket/"),
+        endpoint_url=endpoint,
+        region="us-east-1",
+        allow_http=True,
+        force_path_style=True,
+        **credentials,
+    )
+    return icechunk.Repository.create(storage)
+
+
+@pytest.fixture
+def repository(url: str, storage_options: dict[str, Any]) -> icechunk.Repository:
+    return create_repository(url, storage_options["endpoint_url"])
+
+
+def open_main(repository: icechunk.Repository, **options: Any) -> xr.Dataset:
+    store: Any = repository.readonly_session("main").store
+    return xr.open_dataset(store, engine="zarr", consolidated=False, **options)
+
+
+def commit_write(repository: icechunk.Repository, dataset: Any, **options: Any) -> None:
+    session = repository.writable_session("main")
+    dataset.to_zarr(session.store, **options)
+    session.commit("Write")
+
+
+@pytest.mark.parametrize("commits_each_write", [False, True])
+@pytest.mark.parametrize("method", ["to_zarr", "to_icechunk"])
+@pytest.mark.parametrize(
+    "encoding", [{}, {"chunks": (3, 4, 7)}, {"chunks": (1, 6, 10), "shards": (4, 6, 20)}]
+)
+def test_each_mode_stores_what_xarray_stores(
+    repository: icechunk.Repository,
+    lazy: xr.Dataset,
+    monkeypatch: pytest.MonkeyPatch,
+    tmp_path: Path,
+    encoding: dict[str, Any],
+    method: str,
+    commits_each_write: bool,
+) -> None:
+    if not encoding:
+        # The nodes write every chunk.
+        monkeypatch.delattr(hashfold.Client, "read_blobs")
+    writes: list[Any] = [
+        (lambda data: data.rename(tas="removed"), {}),
+        (lambda data: data.isel(time=slice(4)), {"mode": "w", "encoding": {"tas": encoding}}),
+        (lambda data: data.isel(time=slice(4, 6)), {"append_dim": "time"}),
+        (lambda data: data.isel(time=slice(2, 4)) + 1, {"region": "auto"}),
+        (lambda data: data.rename(tas="is_hot") > 290, {"mode": "a"}),
+        (lambda data: data.max().rename(tas="peak"), {"mode": "a"}),
+        (lambda data: data + 2, {"mode": "r+"}),
+    ]
+    session, path = repository.writable_session("main"), tmp_path / "expected"
+    for select, options in writes:
+        select(EAGER).to_zarr(path, **options)
+        if method == "to_zarr":
+            select(lazy).to_zarr(session.store, group="night", **options)
+        else:
+            to_icechunk(select(lazy), session, group="night", **options)
+        if commits_each_write or options is writes[-1][1]:
+            session.commit("Write")
+            session = repository.writable_session("main")
+        actual = xr.open_zarr(session.store, group="night", consolidated=False)
+        xr.testing.assert_equal(actual, xr.open_zarr(path))
+    assert not session.all_virtual_chunk_locations()
+    repository.garbage_collect(datetime.datetime.now(datetime.UTC) + datetime.timedelta(days=1))
+    xr.testing.assert_equal(open_main(repository, group="night"), xr.open_zarr(path))
+
+
+@pytest.mark.parametrize("options", [{"append_dim": "time"}, {"region": "auto"}, {"mode": "w"}])
+def test_conflicting_writers_give_one_whole_commit_and_one_error(
+    repository: icechunk.Repository,
+    url: str,
+    storage_options: dict[str, Any],
+    lazy: xr.Dataset,
+    monkeypatch: pytest.MonkeyPatch,
+    tmp_path: Path,
+    options: Any,
+) -> None:
+    commit_write(repository, lazy.isel(time=slice(4)))
+    reader, barrier = open_main(repository), threading.Barrier(2, timeout=120)
+    times = slice(4, 6) if "append_dim" in options else slice(1, 4)
+    publish_changes = icechunk_output.SessionStore.publish_changes
+
+    def publish_together(*arguments: Any) -> None:
+        barrier.wait()
+        publish_changes(*arguments)
+
+    def write_version(offset: int) -> None:
+        (lazy.isel(time=times) + offset).to_zarr(url, storage_options=storage_options, **options)
+
+    monkeypatch.setattr(icechunk_output.SessionStore, "publish_changes", publish_together)
+    with ThreadPoolExecutor(2) as pool:
+        futures = {offset: pool.submit(write_version, offset) for offset in (1, 2)}
+    [winner] = [offset for offset, future in futures.items() if future.exception() is None]
+    assert isinstance(futures[3 - winner].exception(), hashfold.ConcurrentWriteError)
+    EAGER.isel(time=slice(4)).to_zarr(tmp_path / "expected")
+    (EAGER.isel(time=times) + winner).to_zarr(tmp_path / "expected", **options)
+    xr.testing.assert_equal(open_main(repository), xr.open_zarr(tmp_path / "expected"))
+    xr.testing.assert_equal(reader, EAGER.isel(time=slice(4)))
+
+
+def test_plain_store_is_imported_and_then_updated_from_its_own_contents(
+    repository: icechunk.Repository, url: str, storage_options: dict[str, Any], lazy: xr.Dataset
+) -> None:
+    common: Any = {"storage_options": storage_options}
+    lazy.to_zarr(f"{url}.zarr", **common)
+    commit_write(repository, hashfold.open_dataset(f"{url}.zarr", **common))
+    first_version = hashfold.open_dataset(url, **common)
+    for mode in ("w", "r+"):
+        (hashfold.open_dataset(url, **common) * 2).to_zarr(url, **common | {"mode": mode})
+    xr.testing.assert_equal(open_main(repository), EAGER * 4)
+    xr.testing.assert_equal(first_version.compute(), EAGER)
+
+
+@pytest.mark.parametrize("kind", ["bucket", "directory", "memory"])
+def test_opened_session_keeps_its_uncommitted_version(
+    url: str, storage_options: dict[str, Any], lazy: xr.Dataset, tmp_path: Path, kind: str
+) -> None:
+    if kind == "bucket":
+        endpoint = storage_options["endpoint_url"]
+        repository = create_repository(f"{url}/", endpoint, get_credentials=get_credentials)
+    elif kind == "directory":
+        repository = icechunk.Repository.create(icechunk.local_filesystem_storage(str(tmp_path)))
+    else:
+        repository = icechunk.Repository.create(icechunk.in_memory_storage())
+    session, versions = repository.writable_session("main"), [lazy]
+    for _ in range(3):
+        (versions[-1] * 2).to_zarr(session.store, mode="w", group="a/b")
+        versions.append(hashfold.open_dataset(session.store, group="a/b"))
+    (lazy * 0).to_zarr(session.store, mode="w", group="a/b")
+    session.commit("Write")
+    for index, version in enumerate(versions):
+        xr.testing.assert_equal(version.compute(), EAGER * 2**index)
+
+
+@pytest.mark.parametrize("options", [{"append_dim": "time"}, {"mode": "w"}])
+def test_failed_write_leaves_the_session_as_it_was(
+    repository: icechunk.Repository, lazy: xr.Dataset, monkeypatch: pytest.MonkeyPatch, options: Any
+) -> None:
+    commit_write(repository, lazy.isel(time=slice(2)))
+    session = repository.writable_session("main")
+    lazy.isel(time=slice(2, 4)).to_zarr(session.store, append_dim="time")
+
+    def interrupt_write(*_: Any) -> None:
+        raise KeyboardInterrupt
+
+    monkeypatch.setattr(icechunk_session, "register_chunks", interrupt_write)
+    with pytest.raises(KeyboardInterrupt):
+        lazy.isel(time=slice(4, 6)).to_zarr(session.store, **options)
+    session.commit("Append")
+    xr.testing.assert_equal(open_main(repository), EAGER.isel(time=slice(4)))
+
+
+def test_threads_fill_shared_chunks_of_a_template_in_one_session(
+    repository: icechunk.Repository, lazy: xr.Dataset
+) -> None:
+    session = repository.writable_session("main")
+    template = EAGER.chunk(time=3).assign(peak=lazy.tas.max().compute())
+    template.to_zarr(session.store, compute=False, consolidated=False)
+    assert xr.open_zarr(session.store, consolidated=False).tas.isnull().all()
+
+    def write_region(index: int) -> None:
+        lazy.isel(time=[index]).to_zarr(session.store, region="auto")
+
+    with ThreadPoolExecutor(6) as pool:
+        list(pool.map(write_region, range(6)))
+    session.commit("Write")
+    xr.testing.assert_equal(open_main(repository).tas, EAGER.tas)
+
+
+def test_forks_and_rebased_sessions_keep_the_chunks_of_the_nodes(
+    repository: icechunk.Repository, lazy: xr.Dataset, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.delattr(hashfold.Client, "read_blobs")
+    commit_write(repository, (lazy * 0).isel(time=slice(2)))
+    commit_write(repository, (lazy * 0).isel(time=slice(2, 6)), append_dim="time")
+    first, second = (repository.writable_session("main") for _ in range(2))
+    forks = [first.fork(), first.fork()]
+    for start, session in zip((0, 2, 4), (*forks, second), strict=True):
+        lazy.isel(time=slice(start, start + 2)).to_zarr(session.store, region="auto")
+    first.merge(*forks)
+    for session in (first, second):
+        session.commit("Write", rebase_with=icechunk.ConflictDetector())
+    xr.testing.assert_equal(open_main(repository), EAGER)
+
+
+def test_thread_of_a_dask_task_writes_another_group(
+    repository: icechunk.Repository, lazy: xr.Dataset
+) -> None:
+    session = repository.writable_session("main")
+
+    def write_inner_group(values: Any) -> Any:
+        ThreadPoolExecutor().submit(lazy.to_zarr, session.store, group="inner").result(60)
+        return values
+
+    values = dask.array.ones(6).map_blocks(write_inner_group, meta=np.empty(0))
+    lazy.assign(other=("time", values)).to_zarr(session.store, group="outer")
+    session.commit("Write")
+    for group in ("inner", "outer"):
+        xr.testing.assert_equal(open_main(repository, group=group).tas, EAGER.tas)
+
+
+def test_tree_and_dask_variables_are_written(
+    repository: icechunk.Repository, lazy: xr.Dataset
+) -> None:
+    commit_write(repository, xr.DataTree.from_dict({"a": lazy, "a/b": lazy + 1}))
+    session = repository.writable_session("main")
+    to_icechunk(lazy.assign(other=EAGER.tas.chunk(time=3)), session, group="mixed")
+    session.commit("Write")
+    xr.testing.assert_equal(open_main(repository, group="mixed"), EAGER.assign(other=EAGER.tas))
+    np.testing.assert_equal(open_main(repository, group="a/b").tas.values, EAGER.tas.values + 1)
+    assert open_main(repository, group="a").tas.hashfold_computation
+    commit_write(repository, EAGER + 3, group="a", mode="r+", consolidated=False)
+    assert not open_main(repository, group="a").tas.hashfold_computation
+
+
+@pytest.mark.skipif(not shutil.which("rclone"), reason="rclone is not on PATH")
+def test_server_that_ignores_conditions_is_refused(
+    url: str, lazy: xr.Dataset, tmp_path: Path
+) -> None:
+    with serve_bucket(tmp_path) as (endpoint, _):
+        session = create_repository(url, endpoint).writable_session("main")
+        with pytest.raises(hashfold.InvalidInputError, match="ignores If-Match"):
+            lazy.to_zarr(session.store)
+    assert not session.has_uncommitted_changes
+
+
+def test_one_of_concurrent_exports_claims_the_prefix(
+    url: str, storage_options: dict[str, Any], lazy: xr.Dataset, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    barrier, create_object = threading.Barrier(4, timeout=120), export.ExportStore.create_object
+
+    def claim_together(store: export.ExportStore, key: str, text: str) -> bool:
+        if key.endswith("/claim"):
+            barrier.wait()
+        return create_object(store, key, text)
+
+    def export_version(offset: int) -> bool:
+        try:
+            (lazy + offset).to_zarr(url, storage_options=storage_options)
+        except hashfold.ExistingStoreError:
+            return False
+        return True
+
+    monkeypatch.setattr(export.ExportStore, "create_object", claim_together)
+    with ThreadPoolExecutor(4) as pool:
+        successes = list(pool.map(export_version, range(4)))
+    assert successes.count(True) == 1
+    stored = xr.open_zarr(url, storage_options=storage_options)
+    xr.testing.assert_equal(stored, EAGER + successes.index(True))
