@@ -153,6 +153,11 @@ pub enum Command {
         job: JobId,
         epoch: u32,
     },
+    /// A node proposes this for itself.
+    AdvertiseCapacity {
+        node: NodeIndex,
+        capacity: hashfold_model::Resources,
+    },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

@@ -109,9 +109,9 @@ pub enum Abort {
     /// The compiler rejected a valid module, or crashed. Other nodes may succeed.
     #[error("the compiler failed on the step's module: {0}")]
     CompilerFailure(String),
-    /// The host has no space for the step's result. Other nodes may have.
+    /// The host has no space for the step's result, which has at least `size_bytes`.
     #[error("the disk has no space for the step's result")]
-    DiskFull,
+    DiskFull { size_bytes: u64 },
     /// A failure of the machine, such as exhausted memory. The execution is retried.
     #[error("{0}")]
     Transient(String),

@@ -3,10 +3,8 @@
 use crate::types::{GraphChanges, JobError, JobOptions, LiveStatus, Timeline};
 use bytes::Bytes;
 use hashfold_control::Doubts;
-use hashfold_model::{
-    Handle, Hash, JobId, Location, NodeIndex, StatementId, StepIndex, StepRecord, TenantId,
-};
-use hashfold_replication::{Grant, Unavailable};
+use hashfold_model::{Handle, Hash, JobId, Location, StatementId, StepIndex, StepRecord, TenantId};
+use hashfold_replication::Grant;
 use hashfold_scheduler::{
     Assignment, ComputationRecord, KnownValue, Loan, Refusal, Report, RunContext, RunId, Spending,
     Standing, StepRequest, Ticket, WorkerStatus,
@@ -96,19 +94,6 @@ pub struct StepReply {
     /// What the sender advertises now.
     pub wait: Option<Duration>,
 }
-
-/// The reply is the receiver's memory for all its steps, in bytes.
-#[derive(Serialize, Deserialize)]
-pub struct GetStepMemory;
-define_rpc!(GetStepMemory, 495, u64);
-
-/// Asks the leader for a worker that has `size_bytes` for one step. It fails if only a silent one
-/// may have.
-#[derive(Serialize, Deserialize)]
-pub struct FindLargerWorker {
-    pub size_bytes: u64,
-}
-define_rpc!(FindLargerWorker, 496, Result<Option<NodeIndex>, Unavailable>);
 
 /// The reply has those of the runs that have ended.
 #[derive(Serialize, Deserialize)]

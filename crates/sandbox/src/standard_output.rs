@@ -51,9 +51,10 @@ pub struct StandardOutput<'a> {
     spilled: Option<Box<SpilledOutput>>,
 }
 
-fn convert_error(error: io::Error) -> Abort {
+/// `size_bytes` is the length of the result so far.
+fn convert_error(error: io::Error, size_bytes: u64) -> Abort {
     match error.kind() {
-        io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Abort::DiskFull,
+        io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Abort::DiskFull { size_bytes },
         _ => Abort::Transient(format!("cannot keep the step's result in a file: {error}")),
     }
 }
@@ -67,7 +68,8 @@ impl<'a> StandardOutput<'a> {
     pub fn spill_if_large(&mut self, length: u64) -> Result<u64, Abort> {
         let total_bytes = self.buffer.len() as u64 + length;
         if let Some(options) = self.spill_options.take_if(|o| total_bytes > o.threshold_bytes) {
-            let file = tempfile::tempfile_in(&options.directory).map_err(convert_error)?;
+            let file = tempfile::tempfile_in(&options.directory)
+                .map_err(|error| convert_error(error, total_bytes))?;
             let file = SpillFile { file, reserve_bytes: options.reserve_bytes };
             let writer = BufWriter::with_capacity(WRITE_BUFFER_BYTES, file);
             self.spilled = Some(Box::new(SpilledOutput { writer, hasher: blake3::Hasher::new() }));
@@ -80,7 +82,10 @@ impl<'a> StandardOutput<'a> {
     pub fn append_bytes(&mut self, bytes: &[u8]) -> Result<(), Abort> {
         if let Some(spilled) = &mut self.spilled {
             spilled.hasher.update(bytes);
-            return spilled.writer.write_all(bytes).map_err(convert_error);
+            return spilled
+                .writer
+                .write_all(bytes)
+                .map_err(|error| convert_error(error, spilled.hasher.count()));
         }
         let length = self.buffer.len() + bytes.len();
         reserve_buffer(&mut self.buffer, length as u64)?;
@@ -90,7 +95,10 @@ impl<'a> StandardOutput<'a> {
 
     pub fn take_object(&mut self) -> Result<Object, Abort> {
         match self.spilled.take() {
-            Some(spilled) => spilled.into_object().map_err(convert_error),
+            Some(spilled) => {
+                let size_bytes = spilled.hasher.count();
+                spilled.into_object().map_err(|error| convert_error(error, size_bytes))
+            }
             // A cache would not account for the buffer's spare capacity.
             None => Ok(Object::from_blob(std::mem::take(&mut self.buffer).into_boxed_slice())),
         }
@@ -162,6 +170,9 @@ mod tests {
     fn a_spilled_result_does_not_use_the_reserve() {
         let directory = std::env::temp_dir();
         let options = SpillOptions { directory, threshold_bytes: 4, reserve_bytes: u64::MAX };
-        assert!(matches!(write_output(&options).take_object(), Err(Abort::DiskFull)));
+        assert!(matches!(
+            write_output(&options).take_object(),
+            Err(Abort::DiskFull { size_bytes: 9 })
+        ));
     }
 }

@@ -1,5 +1,6 @@
 //! Why a step has no outcome. Behaviour depends on these types, and only clients read their text.
 
+use crate::DiskShortage;
 use hashfold_model::{Hash, Limit, NodeIndex};
 use serde::{Deserialize, Serialize};
 
@@ -77,6 +78,8 @@ pub enum RetryReason {
     RepeatedFetches,
     /// With the compiler's log.
     CompilerFailure(String),
-    /// Other data has filled the disk.
-    DiskSpace,
+    /// The step asked for more than the worker has for all its steps.
+    Memory { required_bytes: u64 },
+    /// The worker has no space for a result of at least `required_bytes`.
+    DiskSpace { required_bytes: u64, shortage: DiskShortage },
 }

@@ -2,7 +2,8 @@
 //! the graph.
 
 use crate::worker_losses::WorkerLosses;
-use crate::{Binding, WorkerCapacity, WorkerStatus};
+use crate::worker_set::WorkerSet;
+use crate::{Binding, Refusal, WorkerCapacity, WorkerStatus};
 use hashfold_model::{NodeIndex, StepIndex};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -12,8 +13,6 @@ use std::time::Duration;
 const FIRST_ROUND_STEP_COUNT: usize = 8192;
 const FIRST_ASSIGNMENT_BOUNDS: (usize, usize) = (32, 512);
 const MAX_ASSIGNMENT_STEP_COUNT: usize = 8192;
-/// How long a worker that failed a call receives no steps, if there are others.
-const QUARANTINE: Duration = Duration::from_secs(2);
 /// A worker with assigned steps that is silent for this long is asked for its status.
 const PROBE_INTERVAL: Duration = Duration::from_millis(150);
 /// Bounds the rate of the probes of workers that are busy.
@@ -23,9 +22,11 @@ const RESEND_INTERVAL: Duration = Duration::from_secs(2);
 const RESEND_INTERVAL_PER_STEP: Duration = Duration::from_micros(100);
 /// A job may have thousands of nested runs.
 const NESTED_PROBE_FACTOR: u32 = 7;
+/// A worker whose disk is full refuses steps for seconds.
+const FULL_DISK_PROBE_FACTOR: u32 = 3;
 
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Placement {
+pub(crate) struct StepAssignment {
     pub worker: Option<NodeIndex>,
     pub binding: Binding,
     /// The step's producers may not know its worker, so the coordinator forwards their values.
@@ -92,13 +93,10 @@ impl WorkerState {
 }
 
 pub(crate) struct Dispatcher {
-    placements: Vec<Placement>,
+    placements: Vec<StepAssignment>,
     assigned_count: u32,
-    /// The nodes that can execute, sorted by node.
-    capacities: Vec<WorkerCapacity>,
+    pub worker_set: WorkerSet,
     workers: BTreeMap<NodeIndex, WorkerState>,
-    /// Workers that failed, with the time from which they may be used again.
-    quarantine: BTreeMap<NodeIndex, Duration>,
     losses: WorkerLosses,
     workers_to_contact: BTreeSet<NodeIndex>,
     probe_interval: Duration,
@@ -110,11 +108,10 @@ pub(crate) struct Dispatcher {
 impl Dispatcher {
     pub fn new(step_count: usize, is_nested: bool) -> Self {
         Self {
-            placements: vec![Placement::default(); step_count],
+            placements: vec![StepAssignment::default(); step_count],
             assigned_count: 0,
-            capacities: Vec::new(),
+            worker_set: WorkerSet::default(),
             workers: BTreeMap::new(),
-            quarantine: BTreeMap::new(),
             losses: WorkerLosses::default(),
             workers_to_contact: BTreeSet::new(),
             probe_interval: PROBE_INTERVAL * if is_nested { NESTED_PROBE_FACTOR } else { 1 },
@@ -124,7 +121,7 @@ impl Dispatcher {
     }
 
     #[inline]
-    pub fn get_placement(&self, step: StepIndex) -> Placement {
+    pub fn get_placement(&self, step: StepIndex) -> StepAssignment {
         self.placements[step as usize]
     }
 
@@ -135,7 +132,7 @@ impl Dispatcher {
 
     /// Whether the step is on a worker that got it from another.
     pub fn is_handed_over(&self, step: StepIndex) -> bool {
-        let Placement { worker, binding, .. } = self.get_placement(step);
+        let StepAssignment { worker, binding, .. } = self.get_placement(step);
         worker.is_some() && binding.has_handover()
     }
 
@@ -143,12 +140,8 @@ impl Dispatcher {
         self.assigned_count as usize
     }
 
-    pub fn capacities(&self) -> &[WorkerCapacity] {
-        &self.capacities
-    }
-
     pub fn worker_count(&self) -> usize {
-        self.capacities.len()
+        self.worker_set.iterate_nodes().len()
     }
 
     /// Each worker's totals over all its sessions.
@@ -158,27 +151,15 @@ impl Dispatcher {
 
     /// Returns whether `capacities` changed.
     pub fn set_workers(&mut self, capacities: Vec<WorkerCapacity>) -> bool {
-        if capacities == self.capacities {
+        if !self.worker_set.set_workers(capacities) {
             return false;
         }
-        self.capacities = capacities;
-        let gone = self.workers.keys().filter(|node| !self.can_execute(**node));
+        let gone = self.workers.keys().filter(|node| !self.worker_set.contains(**node));
         gone.copied()
             .collect::<Vec<_>>()
             .into_iter()
-            .for_each(|node| self.reset_worker(node, false));
+            .for_each(|node| self.reset_worker(node, Refusal::Unavailable));
         true
-    }
-
-    fn can_execute(&self, node: NodeIndex) -> bool {
-        self.capacities.binary_search_by_key(&node, |worker| worker.node).is_ok()
-    }
-
-    pub fn list_usable_workers(&self) -> Vec<WorkerCapacity> {
-        let is_usable = |worker: &&WorkerCapacity| {
-            self.quarantine.get(&worker.node).is_none_or(|end| *end <= self.now)
-        };
-        self.capacities.iter().filter(is_usable).copied().collect()
     }
 
     pub fn is_backing_off(&self) -> bool {
@@ -186,13 +167,15 @@ impl Dispatcher {
     }
 
     /// Takes back every step of a worker that has forgotten them or cannot be reached.
-    fn reset_worker(&mut self, node: NodeIndex, is_disk_full: bool) {
+    fn reset_worker(&mut self, node: NodeIndex, cause: Refusal) {
         let Some(worker) = self.workers.get_mut(&node) else { return };
         worker.outbox = Outbox::default();
         let last_contact = worker.last_contact;
         for step in std::mem::take(&mut worker.steps) {
             if self.find_worker(step) == Some(node) {
-                self.losses.record_loss(step, (node, last_contact), self.now, is_disk_full);
+                if cause == Refusal::Unavailable {
+                    self.losses.record_loss(step, (node, last_contact), self.now);
+                }
                 self.unassign_step(step, Some(node));
                 self.has_returned_steps = true;
             }
@@ -246,7 +229,7 @@ impl Dispatcher {
         }
         self.unassign_step(step, placement.worker);
         self.placements[step as usize].binding = binding;
-        if !self.can_execute(node) {
+        if !self.worker_set.contains(node) {
             self.has_returned_steps = true;
         } else if self.place_step(step, node).assignment_limit == 0 {
             // It keeps every value until it hears that no assignment will come.
@@ -263,23 +246,21 @@ impl Dispatcher {
         }
     }
 
-    /// `status` is `None` if the call that carried an assignment failed.
-    pub fn handle_reply(
-        &mut self,
-        node: NodeIndex,
-        status: Option<WorkerStatus>,
-        is_disk_full: bool,
-    ) {
+    pub fn handle_reply(&mut self, node: NodeIndex, reply: Result<WorkerStatus, Refusal>) {
+        self.worker_set.record_reply(node, reply.err(), self.now);
         let worker = self.workers.entry(node).or_default();
         worker.is_call_in_flight = false;
-        let Some(status) = status else {
-            self.quarantine.insert(node, self.now + QUARANTINE);
-            return self.reset_worker(node, is_disk_full);
+        let status = match reply {
+            Ok(status) => status,
+            Err(refusal) => {
+                worker.last_check = self.now;
+                return self.reset_worker(node, refusal);
+            }
         };
         if worker.status.is_some_and(|known| known.session != status.session) {
             worker.earlier_totals = worker.get_totals(worker.status_time);
             worker.status = None;
-            self.reset_worker(node, false);
+            self.reset_worker(node, Refusal::Unavailable);
         }
         self.update_status(node, status);
         if !self.workers[&node].outbox.is_empty() {
@@ -299,6 +280,14 @@ impl Dispatcher {
     /// `is_ready` has missed a message, so it is sent its steps again, with their values.
     /// If `has_retries`, so is a busy one: the retries may be waiting for that step, and keep it busy.
     pub fn probe_workers(&mut self, has_retries: bool, is_ready: impl Fn(StepIndex) -> bool) {
+        for node in self.worker_set.iterate_full_workers() {
+            let worker = &self.workers[&node];
+            if !worker.is_call_in_flight
+                && self.now >= worker.last_check + FULL_DISK_PROBE_FACTOR * self.probe_interval
+            {
+                self.workers_to_contact.insert(node);
+            }
+        }
         let busy_interval =
             self.probe_interval + PROBE_INTERVAL_PER_WORKER * self.workers.len() as u32;
         let resend_interval = RESEND_INTERVAL + RESEND_INTERVAL_PER_STEP * self.assigned_count;

@@ -12,12 +12,14 @@ mod bill;
 mod dispatch;
 mod ledger;
 mod messages;
+mod placement;
 mod planner;
 mod progress;
 mod queue;
 mod shipped_operation;
 mod topology;
 mod worker_losses;
+mod worker_set;
 
 pub use aborts::{AbortReason, RetryReason, StepAbort};
 pub use bill::{Bill, ProcedureTotals};
@@ -27,14 +29,15 @@ pub use messages::{
     MissingInput, Refusal, Report, Route, RunContext, RunId, StepReport, StepRequest, StepResult,
     TINY_VALUE_BYTES, ValueId, WorkerStatus,
 };
+pub use placement::{DiskShortage, WaitReason};
 pub use planner::{PlacementPolicy, Plan, Planner, PlanningState, WorkerCapacity};
 pub use progress::{
     CheckPurpose, ComputationRecord, Inheritance, Lender, Manifest, Progress, RecordSummary,
     StepError, StepResolution, ValueRequests,
 };
 pub use queue::{
-    Arrival, Completion, Delivery, Departure, Effects, Fetch, ProducedValue, Queue, QueueData,
-    QueueOptions, Task, Ticket,
+    Arrival, Completion, Delivery, Departure, Effects, Fetch, Occupancy, ProducedValue, Queue,
+    QueueData, QueueOptions, Task, Ticket,
 };
 pub use shipped_operation::ShippedOperation;
 pub use topology::{Topology, mark_ancestors};

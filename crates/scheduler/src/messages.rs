@@ -1,7 +1,7 @@
 //! What coordinators and workers tell one another. Every message is safe to repeat.
 
 use crate::{
-    AbortReason, BlockStatements, Charge, RetryReason, ShippedOperation, Spending, StepAbort,
+    BlockStatements, Charge, DiskShortage, RetryReason, ShippedOperation, Spending, StepAbort,
     Ticket,
 };
 use bytes::Bytes;
@@ -332,9 +332,8 @@ impl Assignment {
 pub enum Refusal {
     /// It has no slots, is suspect, or has not replied.
     Unavailable,
-    /// Its disk refuses results. With `is_caused_by_job`, the job has more live values there than
-    /// any other, and no step that could free them.
-    DiskFull { is_caused_by_job: bool },
+    /// Its disk refuses results.
+    DiskFull(DiskShortage),
 }
 
 /// What an idle worker tells a busy one when it asks for steps.
@@ -398,14 +397,8 @@ pub enum StepResult {
     /// A thunk that the step awaited or tail-called has a determinism fault.
     Faulted,
     Missing(MissingInput),
-    Unable(RetryReason),
-    /// The node has too little memory for the step. It is aborted with `message` if that repeats.
-    ExceedsMemory {
-        larger_worker: NodeIndex,
-        reason: AbortReason,
-    },
-    /// The node has no space for the step's result. It is aborted if no worker has for long.
-    DiskFull,
+    /// The spending counts only if the step is then aborted for lack of memory.
+    Unable(RetryReason, Spending),
     /// The execution outlasted the node's wall-time timeout, and should be retried with a longer one.
     TimedOut,
     /// The worker received this value from the step's producer, and then another one.

@@ -26,14 +26,12 @@ pub(crate) struct WorkerLosses {
 }
 
 impl WorkerLosses {
-    /// `node` has lost `step`, and last answered at `last_contact`. With `is_disk_full`, it has refused
-    /// a call and not crashed, so the delay does not grow: the timeouts for full disks need retries.
+    /// `node` has lost `step`, and last answered at `last_contact`.
     pub fn record_loss(
         &mut self,
         step: StepIndex,
         (node, last_contact): (NodeIndex, Duration),
         now: Duration,
-        is_disk_full: bool,
     ) {
         let losses = self.steps.entry(step).or_default();
         // After a mass failure, a step goes to nodes that are already dead.
@@ -44,13 +42,8 @@ impl WorkerLosses {
             losses.nodes.push(node);
         }
         if losses.nodes.len() == MIN_NODE_COUNT {
-            let delay = if is_disk_full {
-                MIN_DELAY
-            } else {
-                losses.delay = (2 * losses.delay).clamp(MIN_DELAY, MAX_DELAY);
-                losses.delay
-            };
-            self.backoff_end_time = self.backoff_end_time.max(now + delay);
+            losses.delay = (2 * losses.delay).clamp(MIN_DELAY, MAX_DELAY);
+            self.backoff_end_time = self.backoff_end_time.max(now + losses.delay);
         }
     }
 }

@@ -6,6 +6,7 @@
 //! Each part is copied on write, so a clone is cheap and readers never wait for the applier.
 
 mod admission;
+mod capacities;
 mod disk_ledger;
 mod drains;
 mod history;
@@ -34,7 +35,7 @@ use crate::entry::{Applicant, Entry, Payload, Position, flatten_command};
 use crate::record::{Records, Value};
 use crate::{Applied, Bootstrap, Command, JobEntry, Principal, Rejection, Role, Tenant, Token};
 use hashfold_model::wire::{self, DecodeError};
-use hashfold_model::{Hash, JobId, NodeIndex, Stability, TenantId};
+use hashfold_model::{Hash, JobId, NodeIndex, Resources, Stability, TenantId};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -70,6 +71,7 @@ pub struct State {
     /// For an index with several incarnations: a run that knew at least this many suspects began
     /// after its current machine joined. Entries before format 5 add no index.
     pub machine_suspect_counts: Arc<BTreeMap<NodeIndex, u32>>,
+    pub capacities: Arc<BTreeMap<NodeIndex, Resources>>,
 }
 
 /// The entry could not be applied on this node. Applying it again to the earlier state is safe.
@@ -289,6 +291,9 @@ impl<R: Records> Transaction<'_, R> {
                 if self.format_version >= 4 {
                     self.state.mark_drained(node, proposer);
                 }
+            }
+            Command::AdvertiseCapacity { node, capacity } => {
+                self.state.set_capacity(node, capacity)
             }
             Command::Membership(command) => self.state.apply_membership_command(command)?,
             Command::BeginDeletion { tenant, job_count, items } => {

@@ -272,13 +272,12 @@ impl RunDriver {
                 self.progress.handle_report(node, Arc::unwrap_or_clone(report));
             }
             Event::AssignmentReply { node, status, is_provisional } => {
-                self.progress.record_refusal(node, status.err());
-                self.progress.handle_assignment_reply(node, status.ok());
+                self.progress.handle_assignment_reply(node, status);
                 // Events are handled only after `Start`, so the next assignment confirms the run.
                 if is_provisional {
                     self.progress.request_contact(node);
                 }
-                self.has_failed_call |= status.is_err();
+                self.has_failed_call |= matches!(status, Err(Refusal::Unavailable));
             }
             Event::Spending(step, spending) => self.progress.add_spending(step, spending),
             Event::RecordsWritten(standings) => {
@@ -322,6 +321,8 @@ impl RunDriver {
         }
         self.progress.set_single_node(view.members().len() == 1);
         let is_changed = self.progress.set_workers(workers);
+        let members = view.members().iter().filter(|m| m.is_executor()).map(|m| m.index);
+        self.progress.set_members(members, self.coordinator.control.get_capacities());
         if is_changed {
             self.progress
                 .discard_unreachable_objects(|node| self.coordinator.is_reachable(&view, node));
@@ -402,7 +403,7 @@ impl RunDriver {
             };
             match event {
                 Event::AssignmentReply { node, status: Ok(status), .. } => {
-                    self.progress.handle_assignment_reply(node, Some(status));
+                    self.progress.handle_assignment_reply(node, Ok(status));
                     self.unconfirmed_workers.insert(node);
                 }
                 _ => self.reports.push_back(event),

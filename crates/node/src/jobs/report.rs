@@ -13,7 +13,7 @@ use hashfold_model::{
     DiagnosticBudget, Hash, Map, Operation, Outcome, SHORT_DIAGNOSTIC_BYTES, StepIndex,
     abbreviate_text, quote_name,
 };
-use hashfold_scheduler::{AbortReason, Progress, StepError, StepResolution};
+use hashfold_scheduler::{AbortReason, Progress, StepError, StepResolution, WaitReason};
 use std::{cell::LazyCell, collections::BTreeMap, time::Duration};
 use tokio::time::Instant;
 
@@ -133,7 +133,9 @@ fn describe_wait(progress: &Progress) -> Option<String> {
         Some(format!("a reachable copy of {} inputs, such as {hash}", unlocated.len()))
     } else if !progress.has_workers() {
         Some("a node that can execute steps".into())
-    } else if progress.is_waiting_for_disk_space() {
+    } else if progress.find_wait_reason() == Some(WaitReason::LargerWorker) {
+        Some("a node with enough memory and disk for one of its steps".into())
+    } else if progress.find_wait_reason() == Some(WaitReason::DiskSpace) {
         Some("free disk space on a node that can execute steps".into())
     } else if progress.is_backing_off() {
         Some("the end of a delay, since several workers have failed with one of its steps".into())

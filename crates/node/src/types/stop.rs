@@ -1,6 +1,6 @@
 //! The ways in which an execution or a nested run ends without an outcome.
 
-use hashfold_model::{Hash, NodeIndex};
+use hashfold_model::Hash;
 use hashfold_scheduler::{AbortReason, RetryReason, StepAbort};
 
 /// Why a step ends here without an outcome.
@@ -10,13 +10,22 @@ pub(crate) enum Stop {
     Faulted,
     Missing(Hash),
     Unable(RetryReason),
-    ExceedsMemory { larger_worker: NodeIndex, reason: AbortReason },
-    DiskFull,
     TimedOut,
 }
 
 impl From<AbortReason> for Stop {
     fn from(reason: AbortReason) -> Self {
         Self::Aborted(reason.into())
+    }
+}
+
+impl Stop {
+    /// Whether the step may be aborted without another execution.
+    pub fn may_be_final(&self) -> bool {
+        matches!(
+            self,
+            Self::Aborted(_)
+                | Self::Unable(RetryReason::Memory { .. } | RetryReason::DiskSpace { .. })
+        )
     }
 }

@@ -46,8 +46,6 @@ pub(super) enum Suspension {
     Compilation(Handle, CodeVariant),
     /// The current reduction reads large awaited values from other nodes.
     Relocation(RelocationRequest),
-    /// The current reduction needs this many bytes, which exceed the node's budget.
-    Memory(u64),
 }
 
 enum Resumption {
@@ -218,7 +216,6 @@ impl Worker {
                 return self.prepare_tail_call(task, continuation, thunk).await;
             }
             Suspension::Lookup => return Ok(self.look_up_reduction(task, continuation).await),
-            Suspension::Memory(size_bytes) => return Err(self.refuse_large_step(size_bytes).await),
             Suspension::Relocation(request) => {
                 if let Some(destination) =
                     self.choose_destination(task, continuation, request).await

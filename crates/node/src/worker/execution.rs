@@ -217,27 +217,19 @@ impl State {
     pub(super) fn stop_step(&mut self, task: &Task, continuation: Continuation, stop: Stop) {
         let ticket = task.ticket;
         tracing::debug!(?ticket, ?stop, "a step stopped without an outcome");
+        let price = continuation.tail_call_price + continuation.usage.compute_price();
+        let aborted_price = if task.mode == ExecutionMode::First { price } else { 0 };
+        let spending = Spending { charges: continuation.charges, aborted_price };
         let result = match stop {
             Stop::Missing(object) => return self.queue.block_step(ticket, object),
-            Stop::Aborted(abort) => {
-                let price = continuation.tail_call_price + continuation.usage.compute_price();
-                let aborted_price = if task.mode == ExecutionMode::First { price } else { 0 };
-                StepResult::Aborted(
-                    abort,
-                    Spending { charges: continuation.charges, aborted_price },
-                )
-            }
+            Stop::Aborted(abort) => StepResult::Aborted(abort, spending),
             Stop::TimedOut => {
                 tracing::warn!(?ticket, task.timeout_count, "an execution timed out; retrying");
                 self.timeout_count += 1;
                 StepResult::TimedOut
             }
-            Stop::ExceedsMemory { larger_worker, reason } => {
-                StepResult::ExceedsMemory { larger_worker, reason }
-            }
-            Stop::DiskFull => StepResult::DiskFull,
             Stop::Faulted => StepResult::Faulted,
-            Stop::Unable(reason) => StepResult::Unable(reason),
+            Stop::Unable(reason) => StepResult::Unable(reason, spending),
         };
         self.queue.fail_step(ticket, result);
     }
@@ -359,13 +351,9 @@ impl Worker {
                 tracing::warn!(%error, module = ?continuation.find_procedure(), "the compiler failed");
                 Ending::Stopped(Stop::Unable(RetryReason::CompilerFailure(error)))
             }
-            (Err(Abort::DiskFull), None) => {
-                let is_caused_by_job = self.record_disk_shortage(&task.run.job);
-                Ending::Stopped(if is_caused_by_job {
-                    Stop::DiskFull
-                } else {
-                    Stop::Unable(RetryReason::DiskSpace)
-                })
+            (Err(Abort::DiskFull { size_bytes: required_bytes }), None) => {
+                let shortage = self.classify_failed_write(task.run.context.job);
+                Ending::Stopped(Stop::Unable(RetryReason::DiskSpace { required_bytes, shortage }))
             }
             (Err(Abort::Cancelled), None) => Ending::Stopped(Stop::Unable(RetryReason::Cancelled)),
             (Err(abort), None) => {

@@ -318,7 +318,9 @@ impl Host for NodeHost<'_> {
         if object.handle().kind == Kind::Thunk {
             self.continuation.record_created_thunk(self.task, hash);
         }
-        let pin = self.worker.store.try_insert_pinned(object).ok_or(Abort::DiskFull)?;
+        let size_bytes = object.bytes().len() as u64;
+        let pin =
+            self.worker.store.try_insert_pinned(object).ok_or(Abort::DiskFull { size_bytes })?;
         self.continuation.holds.push((hash, pin.into()));
         Ok(())
     }

@@ -96,7 +96,7 @@ impl Worker {
         mut continuation: Continuation,
         stop: Stop,
     ) {
-        if matches!(stop, Stop::Aborted(_) | Stop::TimedOut)
+        if (stop.may_be_final() || matches!(stop, Stop::TimedOut))
             && let Some(divergence) = continuation.divergence.take()
         {
             state.queue.suspend_step(task.ticket);
@@ -108,7 +108,7 @@ impl Worker {
             return;
         }
         let may_hit = task.mode == ExecutionMode::First && task.computation.is_some();
-        if !(may_hit && matches!(stop, Stop::Aborted(_))) {
+        if !(may_hit && stop.may_be_final()) {
             return state.stop_step(&task, continuation, stop);
         }
         state.queue.suspend_step(task.ticket);

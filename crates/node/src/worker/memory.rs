@@ -6,7 +6,6 @@
 //! observes none of this (I1, I2).
 
 use super::Worker;
-use super::continuation::Suspension;
 use super::execution::Ending;
 use super::running::{Phase, RunningExecution, RunningExecutions};
 use super::sharing::{MIN_PROTECTED_TIME, QUANTUM};
@@ -191,7 +190,8 @@ impl Worker {
     ) -> Result<u64, Box<Ending>> {
         let budget_bytes = self.options.step_memory_bytes;
         if size_bytes > budget_bytes {
-            return Err(Ending::Suspended(Suspension::Memory(size_bytes)).into());
+            let reason = RetryReason::Memory { required_bytes: size_bytes };
+            return Err(Ending::Stopped(Stop::Unable(reason)).into());
         }
         let (start_time, mut has_preempted) = (Instant::now(), false);
         let mut state = self.state.lock();

@@ -1,20 +1,19 @@
 //! Drives the node's [`Queue`]: whoever changes it performs the effects of that change.
 
 mod batching;
+mod capacity;
 mod chunk_reader;
 mod compilation;
 mod compilation_queue;
 mod continuation;
 mod costs;
 mod deliveries;
-mod disk_shortage;
 mod divergence;
 mod execution;
 mod fetching;
 mod group_writes;
 mod handover;
 mod host;
-mod larger_nodes;
 mod lending;
 mod limits;
 mod lookups;
@@ -96,8 +95,7 @@ struct State {
     next_poll_time: Option<Instant>,
     /// Checks have their own entry, so that they count toward no limit of the job.
     jobs: Map<(JobId, bool), Weak<WorkerJob>>,
-    /// The last result of `Queue::find_stalled_occupant`, with its time.
-    occupant: Option<(Instant, Option<JobId>)>,
+    occupancy: Option<capacity::OccupancyCache>,
     executions: running::RunningExecutions,
     slot_count: u32,
     /// The most executions of all tenants that run at once.
@@ -155,7 +153,6 @@ pub struct WorkerParts {
     trees: tree_cache::TreeCache,
     evaluations: single_flight::RunningEvaluations,
     credits: deliveries::Credits,
-    memory_survey: tokio::sync::Mutex<larger_nodes::MemorySurvey>,
     group_batches: mpsc::UnboundedSender<group_writes::QueuedBatch>,
 }
 
@@ -193,7 +190,7 @@ impl Worker {
                 wakes_recorder: false,
                 next_poll_time: None,
                 jobs: Map::default(),
-                occupant: None,
+                occupancy: None,
                 slot_count: options.slot_count,
                 executions: Default::default(),
                 max_running_count: options.count_running_threads(),
@@ -220,11 +217,10 @@ impl Worker {
             trees: Default::default(),
             evaluations: Default::default(),
             credits: Default::default(),
-            memory_survey: Default::default(),
             group_batches,
         });
         worker.tasks.spawn(worker.clone().write_for_group(group_receiver));
-        worker.register_memory_handlers();
+        worker.tasks.spawn(worker.clone().advertise_capacity());
         worker.start_tasks(releases)?;
         Ok(worker)
     }

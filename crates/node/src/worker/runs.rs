@@ -3,22 +3,19 @@
 use super::{State, Worker};
 use crate::coordinator::ThunkCache;
 use crate::rpc::{Assign, CALL_TIMEOUT, FindEndedRuns};
-use hashfold_model::{DiskId, Hash, JobId, NodeIndex, Set};
+use hashfold_model::{DiskId, NodeIndex};
 use hashfold_replication::TransferMeter;
 use hashfold_scheduler::{Assignment, Refusal, RunContext, RunId, WorkerStatus};
-use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
-use tokio::{sync::SetOnce, time::Instant};
+use tokio::sync::SetOnce;
 use tokio_util::sync::CancellationToken;
 
 /// A run's values are live until it ends, so a coordinator that is silent for this long is asked.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(20);
 const SILENCE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
-/// Each of many runs may be refused, and a search for the occupant visits them all.
-const OCCUPANT_LIFETIME: Duration = Duration::from_secs(1);
 
 /// What the steps of one run share on this node.
 pub(crate) struct WorkerRun {
@@ -42,7 +39,6 @@ pub(crate) struct WorkerJob {
     pub(super) thunk_count: AtomicU64,
     pub(super) thunk_cache: Arc<ThunkCache>,
     pub(super) rereads: super::rereads::Rereads,
-    pub(super) disk_shortage: Mutex<super::disk_shortage::DiskShortage>,
 }
 
 impl WorkerRun {
@@ -74,11 +70,7 @@ impl Worker {
         }
         // A node with a full disk would lose its thunks and results again and again.
         if self.store.is_cache_failing() {
-            let is_caused_by_job = self.find_stalled_occupant() == Some(request.context.job)
-                && self
-                    .find_worker_job(&request.context)
-                    .is_some_and(|job| self.record_disk_shortage(&job));
-            return Err(Refusal::DiskFull { is_caused_by_job });
+            return Err(Refusal::DiskFull(self.classify_refusal(request.context.job)));
         }
         // The coordinator of a nested run may not have applied the suspicion yet.
         let is_local = |(node, incarnation): &DiskId| {
@@ -89,24 +81,6 @@ impl Worker {
         }
         let status = self.take_assignment(request.run, &request.context, request.assignment);
         status.ok_or(Refusal::Unavailable)
-    }
-
-    fn find_worker_job(&self, context: &RunContext) -> Option<Arc<WorkerJob>> {
-        self.state.lock().jobs.get(&(context.job, context.is_check))?.upgrade()
-    }
-
-    /// The job whose live values keep the cache failing until that job ends.
-    fn find_stalled_occupant(&self) -> Option<JobId> {
-        if !self.store.has_unwritable_pins() {
-            return None;
-        }
-        let mut state = self.state.lock();
-        if state.occupant.is_none_or(|(time, _)| time.elapsed() >= OCCUPANT_LIFETIME) {
-            let hashes: Set<Hash> = self.store.list_pinned_objects().into_iter().collect();
-            let job = state.queue.find_stalled_occupant(|hash| hashes.contains(hash));
-            state.occupant = Some((Instant::now(), job));
-        }
-        state.occupant?.1
     }
 
     pub(super) fn take_assignment(

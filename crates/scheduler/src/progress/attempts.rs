@@ -1,27 +1,23 @@
 //! What earlier attempts at a step mean for its next assignment. Most steps have no entry here.
 
-use hashfold_model::{Hash, Map, NodeIndex, NodeList, StepIndex};
+use crate::{
+    Spending,
+    placement::{History, compute_retry_delay},
+};
+use hashfold_model::{Hash, Map, NodeIndex, StepIndex};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-/// An object may stay unreachable for long, and each attempt asks every node for it.
-const RETRY_DELAY_BOUNDS: (Duration, Duration) =
-    (Duration::from_millis(25), Duration::from_secs(1));
-
 #[derive(Default)]
 pub(super) struct Attempt {
-    pub excluded_nodes: NodeList,
-    /// The node for the next assignment, where the step has its inputs.
-    pub preferred_worker: Option<NodeIndex>,
+    pub history: History,
     /// The nodes that could not compile a module of the step.
     pub compiler_failures: BTreeSet<NodeIndex>,
     /// How often the step could not fetch each object.
     pub miss_counts: Map<Hash, u8>,
     pub timeout_count: u8,
-    /// Since when and how often nodes had too little memory for the step, and no larger one took it.
-    pub memory_failures: Option<(Duration, u8)>,
-    /// Some workers have too little memory for it, so they never show whether its result fits.
-    pub exceeds_small_workers: bool,
+    /// Of the last execution, if it lacked memory.
+    pub spending: Option<Box<Spending>>,
     /// It reads more on its first worker than its arguments show.
     pub is_immovable: bool,
     /// See [`crate::AssignedStep::requires_bytes`].
@@ -44,6 +40,10 @@ pub(super) struct Attempts {
 }
 
 impl Attempts {
+    pub fn is_empty(&self) -> bool {
+        self.attempts.is_empty()
+    }
+
     #[inline]
     pub fn get(&self, step: StepIndex) -> Option<&Attempt> {
         self.attempts.get(&step)
@@ -55,15 +55,26 @@ impl Attempts {
 
     #[inline]
     pub fn list_excluded_nodes(&self, step: StepIndex) -> &[NodeIndex] {
-        self.get(step).map_or(&[], |attempt| &attempt.excluded_nodes)
+        self.get(step).map_or(&[], |attempt| &attempt.history.avoided_nodes)
+    }
+
+    #[inline]
+    pub fn record_success(&mut self, step: StepIndex) {
+        if let Some(attempt) = self.attempts.get_mut(&step) {
+            attempt.history.record_success();
+        }
     }
 
     pub fn requires_bytes(&self, step: StepIndex) -> bool {
         self.get(step).is_some_and(|attempt| attempt.requires_bytes)
     }
 
+    pub fn take_spending(&mut self, step: StepIndex) -> Option<Spending> {
+        Some(*self.attempts.get_mut(&step)?.spending.take()?)
+    }
+
     pub fn take_preferred_worker(&mut self, step: StepIndex) -> Option<NodeIndex> {
-        self.attempts.get_mut(&step)?.preferred_worker.take()
+        self.attempts.get_mut(&step)?.history.preferred_worker.take()
     }
 
     /// Each step with an object that it could not fetch, and how often.
@@ -75,9 +86,11 @@ impl Attempts {
 
     /// Delays the next assignment of `step`, twice as long for each of its `earlier_delay_count`.
     pub fn delay_step(&mut self, step: StepIndex, now: Duration, earlier_delay_count: u8) {
-        let (min_delay, max_delay) = RETRY_DELAY_BOUNDS;
-        let delay = min_delay.saturating_mul(2u32.saturating_pow(earlier_delay_count.into()));
-        self.retry_times.insert(step, now + delay.min(max_delay));
+        self.delay_step_until(step, now + compute_retry_delay(earlier_delay_count));
+    }
+
+    pub fn delay_step_until(&mut self, step: StepIndex, time: Duration) {
+        self.retry_times.insert(step, time);
     }
 
     pub fn is_delayed(&self, step: StepIndex) -> bool {

@@ -2,7 +2,7 @@
 
 use super::Progress;
 use super::steps::StepTable;
-use crate::{AbortReason, WorkerCapacity};
+use crate::AbortReason;
 use hashfold_model::{CodeVariant, Hash, Map, NodeIndex, NodeList, Outcome, StepIndex, Witness};
 use std::collections::BTreeMap;
 
@@ -71,8 +71,13 @@ impl Checks {
     /// Whether an execution of `step` on `node` could count as its check, if one is pending.
     #[inline]
     pub fn allows_node(&self, step: StepIndex, node: NodeIndex) -> bool {
+        !self.list_forbidden_nodes(step).contains(&node)
+    }
+
+    #[inline]
+    pub fn list_forbidden_nodes(&self, step: StepIndex) -> &[NodeIndex] {
         let check = self.pending.get(&step).filter(|_| !self.is_single_node);
-        check.is_none_or(|check| !check.forbidden_nodes.contains(&node))
+        check.map_or(&[], |check| &check.forbidden_nodes)
     }
 
     /// # Panics
@@ -105,9 +110,8 @@ impl Progress {
         let first_executor = state.witness.map(|witness| witness.executor).or(state.executor);
         let forbidden_nodes: NodeList = excluded.iter().copied().chain(first_executor).collect();
         let nodes = forbidden_nodes.iter().copied().chain(state.executor).chain(compiler);
-        self.attempts.open_attempt(step).excluded_nodes = nodes.collect();
+        self.attempts.open_attempt(step).history.avoided_nodes = nodes.collect();
         self.checks.pending.insert(step, PendingCheck { purpose, forbidden_nodes });
-        self.full_disks.clear_failures(step);
         self.dispatcher.unassign_step(step, None);
         self.needs_replanning = true;
         true
@@ -201,30 +205,13 @@ impl Progress {
     }
 
     pub(super) fn is_check_blocked(&self, step: StepIndex) -> bool {
-        let mut workers = self.dispatcher.capacities().iter();
-        self.checks.is_pending(step) && !workers.any(|w| self.checks.allows_node(step, w.node))
-    }
-
-    /// `planned_node`, or another of `workers` if that may not check `step`. The planner prefers an
-    /// excluded node to none.
-    pub(super) fn select_allowed_worker(
-        &self,
-        step: StepIndex,
-        planned_node: NodeIndex,
-        workers: &[WorkerCapacity],
-    ) -> Option<NodeIndex> {
-        // The recomputation of a lost value precedes its check.
-        if self.checks.allows_node(step, planned_node) || self.steps[step].is_lost() {
-            return Some(planned_node);
-        }
-        let (earlier, later) = workers.split_at(step as usize % workers.len());
-        let mut nodes = later.iter().chain(earlier).map(|worker| worker.node);
-        nodes.find(|node| self.checks.allows_node(step, *node))
+        let mut workers = self.dispatcher.worker_set.iterate_nodes();
+        self.checks.is_pending(step) && !workers.any(|node| self.checks.allows_node(step, node))
     }
 
     pub(super) fn end_check(&mut self, step: StepIndex) {
         if self.checks.pending.remove(&step).is_some() {
-            self.attempts.open_attempt(step).excluded_nodes.clear();
+            self.attempts.open_attempt(step).history.avoided_nodes.clear();
         }
     }
 }

@@ -27,7 +27,7 @@ impl Progress {
         self.objects.latest_miss_time = Some(self.dispatcher.now);
         self.needs_replanning = true;
         let attempt = self.attempts.open_attempt(step);
-        attempt.preferred_worker = Some(node);
+        attempt.history.preferred_worker = Some(node);
         let miss_count = attempt.count_miss(object);
         let delay_count = miss_count.checked_sub(MAX_IMMEDIATE_RETRY_COUNT + 1);
         for value in inputs {
@@ -68,15 +68,15 @@ impl Progress {
         self.attempts.delay_step(step, self.dispatcher.now, delay_count);
         if self.checks.is_pending(step) {
             // A check rotates through all nodes that may run it, also those that it would avoid.
-            let nodes = self.dispatcher.capacities().iter().map(|worker| worker.node);
+            let nodes = self.dispatcher.worker_set.iterate_nodes();
             let others = nodes.filter(|n| *n != node && self.checks.allows_node(step, *n));
             if let Some(next_node) = others.min_by_key(|other| other.wrapping_sub(node)) {
-                self.attempts.open_attempt(step).excluded_nodes.retain(|n| *n != next_node);
+                self.attempts.open_attempt(step).history.avoided_nodes.retain(|n| *n != next_node);
                 self.prefer_worker(step, next_node);
                 self.dispatcher.open_outbox(node).revoked.push(step);
             }
         } else {
-            let excluded_nodes = &mut self.attempts.open_attempt(step).excluded_nodes;
+            let excluded_nodes = &mut self.attempts.open_attempt(step).history.avoided_nodes;
             if excluded_nodes.len() > self.dispatcher.worker_count() / 2 {
                 excluded_nodes.clear();
             }

@@ -10,7 +10,6 @@ mod charges;
 mod checks;
 mod demands;
 mod errors;
-mod full_disks;
 mod hits;
 mod limits;
 mod manifest;
@@ -21,6 +20,7 @@ mod outputs;
 mod records;
 mod replanning;
 mod reports;
+mod retries;
 mod sampling;
 mod shipping;
 mod steps;
@@ -31,18 +31,19 @@ mod tests;
 use crate::WorkerStatus;
 use crate::dispatch::Dispatcher;
 use crate::planner::PlanningState;
-use crate::{Ledger, PlacementPolicy, RunContext, Spending, StepAbort, Topology, ValueId};
+use crate::{
+    Ledger, PlacementPolicy, RunContext, Spending, StepAbort, Topology, ValueId, WaitReason,
+};
 use attempts::Attempts;
 pub use checks::CheckPurpose;
 use checks::Checks;
-use full_disks::FullDisks;
 use hashfold_model::{Failure, Graph, Hash, Location, NodeIndex, Outcome, StepIndex};
 pub use hits::RecordSummary;
 pub use manifest::{Inheritance, Manifest};
 use objects::StoredObjects;
 use outputs::Outputs;
 pub use records::ComputationRecord;
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use steps::StepTable;
 use survey::Survey;
 pub use survey::{Lender, ValueRequests};
@@ -82,10 +83,10 @@ pub struct Progress {
     objects: StoredObjects,
     attempts: Attempts,
     checks: Checks,
-    full_disks: FullDisks,
     survey: Survey,
     dispatcher: Dispatcher,
 
+    wait_reasons: BTreeMap<StepIndex, WaitReason>,
     needs_replanning: bool,
     plan_count: u32,
     new_records: Vec<ComputationRecord>,
@@ -129,7 +130,6 @@ impl Progress {
             objects: StoredObjects::new(graph.objects().len()),
             attempts: Attempts::default(),
             checks: Checks::default(),
-            full_disks: FullDisks::default(),
             survey: Survey::default(),
             dispatcher: Dispatcher::new(graph.step_count(), context.depth > 0),
             spending: Spending::default(),
@@ -144,6 +144,7 @@ impl Progress {
             local_node,
             policy,
             seed,
+            wait_reasons: BTreeMap::new(),
             needs_replanning: true,
             plan_count: 0,
             new_records: Vec::new(),

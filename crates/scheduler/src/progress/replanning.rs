@@ -91,7 +91,7 @@ impl Progress {
     /// show. It is not handed over, and is planned like any other step after a failure.
     pub fn prefer_worker(&mut self, step: StepIndex, node: NodeIndex) {
         let attempt = self.attempts.open_attempt(step);
-        (attempt.preferred_worker, attempt.is_immovable) = (Some(node), true);
+        (attempt.history.preferred_worker, attempt.is_immovable) = (Some(node), true);
     }
 
     /// The steps that `node` has and has not reported.
@@ -117,12 +117,12 @@ impl Progress {
         if self.survey.is_running() || self.is_backing_off() {
             return;
         }
-        let workers = self.dispatcher.list_usable_workers();
+        let workers = self.dispatcher.worker_set.list_ready_workers(self.dispatcher.now);
         let RemainingWork { unassigned_steps: mut steps, unsurveyed_steps } =
             self.find_remaining_work();
-        self.abort_steps_without_space(&mut steps);
         self.dispatcher.has_returned_steps = false;
-        self.needs_replanning = workers.is_empty() && !steps.is_empty();
+        self.needs_replanning = false;
+        let fixed_nodes = self.place_steps(&mut steps, !workers.is_empty());
         let is_restoring = self.objects.update_restoration();
         let Self { graph, topology, steps: table, dispatcher, .. } = self;
         let used_workers = if self.plan_count > 0 { &workers[..] } else { &[] };
@@ -154,31 +154,20 @@ impl Progress {
             if !is_replanned {
                 self.steps[step].rank = rank;
             }
-            let node = self.take_preferred_worker(step, &workers).unwrap_or(node);
-            match self.select_allowed_worker(step, node, &workers) {
-                Some(node) => choices.push((self.steps[step].rank, step, node)),
-                // The allowed workers have failed a call a moment ago.
-                None => self.needs_replanning = true,
+            let node = fixed_nodes.get(&step).copied().unwrap_or(node);
+            // The worker that missed an input has kept the step.
+            if let Some(earlier_node) = self.attempts.take_preferred_worker(step)
+                && earlier_node != node
+                && workers.iter().any(|worker| worker.node == earlier_node)
+            {
+                self.dispatcher.open_outbox(earlier_node).revoked.push(step);
             }
+            choices.push((self.steps[step].rank, step, node));
         }
         choices.sort_by_key(|(rank, ..)| *rank);
         for (_, step, node) in choices {
             self.dispatcher.assign_step(step, node, is_replanned);
         }
-    }
-
-    fn take_preferred_worker(
-        &mut self,
-        step: StepIndex,
-        workers: &[WorkerCapacity],
-    ) -> Option<NodeIndex> {
-        let node = self.attempts.take_preferred_worker(step)?;
-        let is_usable = workers.iter().any(|worker| worker.node == node);
-        if is_usable && self.attempts.list_excluded_nodes(step).contains(&node) {
-            self.dispatcher.open_outbox(node).revoked.push(step);
-            return None;
-        }
-        is_usable.then_some(node)
     }
 
     /// Tells the workers that will produce the inputs of `steps` where those are going.

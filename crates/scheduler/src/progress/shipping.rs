@@ -5,7 +5,7 @@ use crate::dispatch::Outbox;
 use crate::messages::EDGE_BYTES;
 use crate::planner::PlanningState;
 use crate::{
-    AbortReason, AssignedStep, Assignment, ExecutionMode, KnownValue, Report, Route,
+    AbortReason, AssignedStep, Assignment, ExecutionMode, KnownValue, Refusal, Report, Route,
     ShippedOperation, ValueId, WorkerStatus,
 };
 use hashfold_model::{Edge, NodeIndex, NodeList, Operation, Set, StepIndex};
@@ -46,9 +46,12 @@ impl Progress {
         self.dispatcher.handle_report(node, report.status);
     }
 
-    /// `status` is `None` if the call that carried an assignment failed. Call `record_refusal` first.
-    pub fn handle_assignment_reply(&mut self, node: NodeIndex, status: Option<WorkerStatus>) {
-        self.dispatcher.handle_reply(node, status, self.full_disks.is_refusing(node));
+    pub fn handle_assignment_reply(
+        &mut self,
+        node: NodeIndex,
+        reply: Result<WorkerStatus, Refusal>,
+    ) {
+        self.dispatcher.handle_reply(node, reply);
     }
 
     /// Finds the workers that have missed a message. Call it periodically.
@@ -152,7 +155,7 @@ impl Progress {
                 && !self.is_beyond_budget(step),
             is_transient: mode == ExecutionMode::First && self.is_transient(step),
             is_movable: !self.checks.is_pending(step)
-                && attempt.is_none_or(|a| !a.is_immovable && a.excluded_nodes.is_empty()),
+                && attempt.is_none_or(|a| !a.is_immovable && !a.history.is_constrained()),
             requires_bytes: attempt.is_some_and(|attempt| attempt.requires_bytes),
             timeout_count: attempt.map_or(0, |attempt| attempt.timeout_count),
             mode,

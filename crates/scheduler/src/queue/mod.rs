@@ -29,6 +29,7 @@ use hashfold_model::{
     Hash, Limits, Map, NodeIndex, NodeList, Operation, StepIndex, TenantId, Value,
 };
 use lookups::LookupPolicy;
+pub use occupancy::Occupancy;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use std::collections::{BTreeMap, BTreeSet};

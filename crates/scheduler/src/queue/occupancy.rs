@@ -1,27 +1,36 @@
-//! Finds the job whose live values occupy a worker.
+//! Finds the jobs whose live values occupy a worker.
 
 use super::{Queue, QueueData};
 use crate::ValueId;
 use hashfold_model::{Hash, JobId};
 use std::collections::BTreeMap;
 
+/// One job's use of a worker.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Occupancy {
+    pub live_bytes: u64,
+    /// The job has a step here that runs or can start.
+    pub is_active: bool,
+}
+
 impl<D: QueueData> Queue<D> {
-    /// The job with the most bytes in intermediates for which `is_pinned` holds, unless it has a step
-    /// here that runs or can start. It takes time linear in the runs.
-    pub fn find_stalled_occupant(&self, is_pinned: impl Fn(&Hash) -> bool) -> Option<JobId> {
-        let mut jobs: BTreeMap<JobId, (u64, bool)> = BTreeMap::new();
+    /// Counts the intermediates for which `is_pinned` holds. It takes time linear in the runs.
+    pub fn measure_occupancy(
+        &self,
+        is_pinned: impl Fn(&Hash) -> bool,
+    ) -> BTreeMap<JobId, Occupancy> {
+        let mut jobs = BTreeMap::new();
         for run in self.runs.values() {
             let Some((context, _)) = &run.header else { continue };
-            let (size_bytes, is_active) = jobs.entry(context.job).or_default();
+            let Occupancy { live_bytes, is_active } = jobs.entry(context.job).or_default();
             *is_active |= run.status.queued_count + run.status.active_count > 0;
             let slots = run.values.iter().filter(|slot| matches!(slot.id, ValueId::Step(_)));
             // A value without a consumer here may be lent to another node.
             let locations = slots.filter_map(|s| s.location.as_ref().or(s.dead_location.as_ref()));
             for location in locations.filter(|location| is_pinned(&location.handle.hash)) {
-                *size_bytes = size_bytes.saturating_add(location.handle.size);
+                *live_bytes = live_bytes.saturating_add(location.handle.size);
             }
         }
-        let (job, (size_bytes, is_active)) = jobs.into_iter().max_by_key(|(_, usage)| *usage)?;
-        (size_bytes > 0 && !is_active).then_some(job)
+        jobs
     }
 }

@@ -193,9 +193,7 @@ async fn job_waits_while_another_file_fills_the_disk() {
     }
 }
 
-/// An expected failure: `journal/open-bugs/other-tenants-intermediates-fail-job.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "exceed the free disk space")]
 async fn job_waits_while_the_live_values_of_another_job_fill_the_disk() {
     let (mut cluster, engines) = start_faulty_cluster(|options| {
         limit_memory(options);
@@ -253,4 +251,59 @@ async fn step_fails_after_five_minutes_if_other_files_fill_most_of_every_disk() 
     assert!(get_error(&report, 0).contains("exceed the free disk space"), "{report:?}");
     let elapsed_s = start_time.elapsed().as_secs();
     assert!((300..400).contains(&elapsed_s), "the job failed after {elapsed_s} s");
+}
+
+#[tokio::test(start_paused = true)]
+async fn step_runs_on_the_second_largest_worker_if_the_largest_lacks_disk_space() {
+    let mut cluster = Cluster::start_with_options(5, |options| {
+        limit_memory(options);
+        options.step_memory_bytes = match &options.control.descriptor.address[..] {
+            "node-3:1" => 300 << 20,
+            "node-4:1" => 200 << 20,
+            _ => 32 << 20,
+        };
+    })
+    .await;
+    let mut lines = create_fan_in(&mut cluster, 1, 0).await;
+    let command = format!("allocate 100000000 generate {} 0", 20 << 20);
+    lines[1] = create_step("part-0", "toolbox", &command, &[]);
+    cluster.get_disk(3).set_capacity(Some(16 << 20));
+    cluster.run_checked(&lines).await;
+    assert!(cluster.nodes[&4].worker.get_worker_load().execution_count > 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn job_that_fills_the_disks_fails_after_one_timeout_also_if_it_executes_twice() {
+    for (node_count, execute_twice) in [(1, false), (1, true), (3, false), (3, true), (5, true)] {
+        let mut cluster = Cluster::start_with_options(node_count, limit_memory).await;
+        let lines = create_fan_in(&mut cluster, 14 * node_count as usize, 2 << 20).await;
+        (0..node_count).for_each(|node| limit_disk(&cluster, node));
+        let options = JobOptions { execute_twice, ..JobOptions::default() };
+        let start_time = tokio::time::Instant::now();
+        let job = cluster.submit_graph(&parse_graph(&lines), options).await;
+        let report = cluster.wait_for_report(job).await;
+        assert!(get_error(&report, 0).contains("exceed the free disk space"), "{report:?}");
+        let elapsed_s = start_time.elapsed().as_secs();
+        assert!((15..20).contains(&elapsed_s), "{node_count}, {execute_twice}: {elapsed_s} s");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn jobs_that_each_exceed_the_disks_do_not_wait_for_one_another() {
+    let mut cluster = Cluster::start_with_options(4, limit_memory).await;
+    let mut graphs = Vec::new();
+    for index in 0..4 {
+        graphs.push(parse_graph(&create_fan_in(&mut cluster, 50, (2 << 20) + index).await));
+    }
+    (0..4).for_each(|node| limit_disk(&cluster, node));
+    let (start_time, mut jobs) = (tokio::time::Instant::now(), Vec::new());
+    for graph in &graphs {
+        jobs.push(cluster.submit_graph(graph, JobOptions::default()).await);
+    }
+    for job in jobs {
+        let report = cluster.wait_for_report(job).await;
+        assert!(get_error(&report, 0).contains("exceed the free disk space"), "{report:?}");
+    }
+    let elapsed_s = start_time.elapsed().as_secs();
+    assert!(elapsed_s < 4 * 20, "the last job failed after {elapsed_s} s");
 }

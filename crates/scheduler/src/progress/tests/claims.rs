@@ -52,7 +52,7 @@ fn is_block_settled(unreported_steps: &[StepIndex]) -> bool {
     progress.open_ledger(Some(Hash::default()), false);
     let send_assignments = |progress: &mut Progress| {
         while let Some((node, _)) = progress.poll_assignment() {
-            progress.handle_assignment_reply(node, Some(WorkerStatus::default()));
+            progress.handle_assignment_reply(node, Ok(WorkerStatus::default()));
         }
     };
     send_assignments(&mut progress);

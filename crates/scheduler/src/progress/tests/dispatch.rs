@@ -22,7 +22,7 @@ fn start_pair() -> Progress {
 /// Replies to every pending assignment that the worker is idle.
 fn take_assignments(progress: &mut Progress) -> BTreeMap<NodeIndex, Assignment> {
     let assignments: BTreeMap<_, _> = std::iter::from_fn(|| progress.poll_assignment()).collect();
-    let status = Some(WorkerStatus::default());
+    let status = Ok(WorkerStatus::default());
     assignments.keys().for_each(|node| progress.handle_assignment_reply(*node, status));
     progress.check_invariants();
     assignments
@@ -73,7 +73,7 @@ fn producer_learns_the_new_home_of_its_consumer() {
     progress.report_step(
         1,
         (CONSUMER, Binding::default()),
-        StepResult::Unable(RetryReason::MachineError),
+        create_retry(RetryReason::MachineError),
     );
     progress.update_plan();
     let home = progress.get_assignee(CONSUMER);

@@ -38,7 +38,7 @@ fn check_that_keeps_missing_an_object_also_tries_the_node_that_it_avoids() {
     progress.report_execution(executor, 0);
     assert!(progress.request_check(0, CheckPurpose::Requested, &[]));
     let compiler = (executor + 1) % 3;
-    progress.attempts.open_attempt(0).excluded_nodes.push(compiler);
+    progress.attempts.open_attempt(0).history.avoided_nodes.push(compiler);
     let mut assignees = Vec::new();
     for elapsed_s in 0..20 {
         progress.set_time(Duration::from_secs(elapsed_s));

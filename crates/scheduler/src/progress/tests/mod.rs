@@ -10,7 +10,9 @@ mod sizes;
 mod worker_losses;
 
 use super::Progress;
-use crate::{AbortReason, Binding, RetryReason, WorkerCapacity, WorkerStatus};
+use crate::{
+    AbortReason, Binding, DiskShortage, Refusal, RetryReason, WorkerCapacity, WorkerStatus,
+};
 use crate::{FinishedStep, PlacementPolicy, Report, RunContext, StepReport, StepResult};
 use hashfold_model::{
     Application, Edge, GraphBuilder, Handle, JobId, Kind, Limit, Limits, Location, NodeIndex,
@@ -26,6 +28,14 @@ fn create_handle(name: &str, size: u64) -> Handle {
 
 fn create_workers(count: u32) -> Vec<WorkerCapacity> {
     (0..count).map(|node| WorkerCapacity { node, slot_count: 1 }).collect()
+}
+
+fn create_retry(reason: RetryReason) -> StepResult {
+    StepResult::Unable(reason, Default::default())
+}
+
+fn create_disk_failure(shortage: DiskShortage) -> StepResult {
+    create_retry(RetryReason::DiskSpace { required_bytes: MEGABYTE, shortage })
 }
 
 /// A graph whose steps are all outputs, with the locations of its inputs.

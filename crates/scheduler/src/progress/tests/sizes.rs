@@ -12,7 +12,7 @@ fn take_assigned_steps(progress: &mut Progress) -> Vec<StepIndex> {
     while let Some((node, assignment)) = progress.build_assignment(MAX_ASSIGNMENT_BYTES) {
         assert!(wire::encode(&assignment).len() as u64 <= MAX_ASSIGNMENT_BYTES);
         steps.extend(assignment.steps.iter().map(|assigned| assigned.step));
-        progress.handle_assignment_reply(node, Some(WorkerStatus::default()));
+        progress.handle_assignment_reply(node, Ok(WorkerStatus::default()));
     }
     progress.check_invariants();
     steps.sort_unstable();

@@ -15,7 +15,7 @@ fn measure_delays(loss_count: usize, do_workers_reply: bool) -> Vec<u64> {
         progress.set_time(now);
         let node = progress.get_assignee(STEP);
         while let Some((worker, _)) = progress.poll_assignment() {
-            let status = do_workers_reply.then(WorkerStatus::default);
+            let status = do_workers_reply.then(WorkerStatus::default).ok_or(Refusal::Unavailable);
             progress.handle_assignment_reply(worker, status);
         }
         workers.retain(|worker| worker.node != node);

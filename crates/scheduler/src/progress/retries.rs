@@ -1,0 +1,121 @@
+//! Records why workers return steps, and applies the decisions of [`place_step`].
+
+use super::Progress;
+use crate::placement::{History, Placement, place_step};
+use crate::{AbortReason, RetryReason, Spending, StepAbort, WaitReason};
+use hashfold_model::{Map, NodeIndex, Resources, StepIndex};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+/// If the compiler fails on this many nodes, the cause is the module and not a machine.
+const MAX_COMPILER_FAILURE_COUNT: usize = 3;
+/// A step that waits for a worker is placed again after this time.
+const PLACEMENT_INTERVAL: Duration = Duration::from_millis(500);
+
+impl Progress {
+    /// `members` are the nodes that execute steps while they are up. Call it after `set_workers`.
+    pub fn set_members(
+        &mut self,
+        members: impl Iterator<Item = NodeIndex>,
+        capacities: Arc<BTreeMap<NodeIndex, Resources>>,
+    ) {
+        let workers = &mut self.dispatcher.worker_set;
+        let absent_nodes = members.filter(|node| !workers.contains(*node)).collect();
+        workers.set_members(absent_nodes, capacities, self.dispatcher.now);
+    }
+
+    /// Why the first step that no worker can take is waiting.
+    pub fn find_wait_reason(&self) -> Option<WaitReason> {
+        self.wait_reasons.values().next().copied()
+    }
+
+    pub(super) fn handle_returned_step(
+        &mut self,
+        node: NodeIndex,
+        step: StepIndex,
+        reason: RetryReason,
+        spending: Spending,
+    ) {
+        let (state, is_assignee) =
+            (&self.steps[step], self.dispatcher.find_worker(step) == Some(node));
+        let must_run = !state.is_settled() || state.is_lost() || self.checks.is_pending(step);
+        // A full worker refuses calls, which can take the step from it before its report arrives.
+        if !(is_assignee || must_run && matches!(reason, RetryReason::DiskSpace { .. })) {
+            return;
+        }
+        let attempt = self.attempts.open_attempt(step);
+        attempt.history.record_failure(node, &reason, self.dispatcher.now);
+        attempt.spending = matches!(reason, RetryReason::Memory { .. }).then(|| spending.into());
+        if let RetryReason::CompilerFailure(diagnostic) = reason {
+            attempt.compiler_failures.insert(node);
+            let max_count = MAX_COMPILER_FAILURE_COUNT.min(self.dispatcher.worker_count());
+            if attempt.compiler_failures.len() >= max_count {
+                let reason = AbortReason::CompilerFailure;
+                return self.abort_step(step, StepAbort { reason, diagnostic });
+            }
+        }
+        if is_assignee {
+            self.dispatcher.unassign_step(step, Some(node));
+        }
+        self.needs_replanning = true;
+    }
+
+    /// Removes those of `steps` that must wait or are aborted. Returns the workers of those that the
+    /// planner must not place.
+    pub(super) fn place_steps(
+        &mut self,
+        steps: &mut Vec<StepIndex>,
+        has_ready_worker: bool,
+    ) -> Map<StepIndex, NodeIndex> {
+        let mut nodes = Map::default();
+        self.wait_reasons.retain(|step, _| self.attempts.is_delayed(*step));
+        if has_ready_worker && self.attempts.is_empty() {
+            return nodes;
+        }
+        let now = self.dispatcher.now;
+        let candidates = self.dispatcher.worker_set.list_candidates(now);
+        let default_placement = place_step(&History::default(), &[], &candidates, 0, now);
+        steps.retain(|&step| {
+            // The order is topological, so an abort has already blocked the step's consumers.
+            if self.steps[step].cause.is_some() {
+                return false;
+            }
+            let placement = self.attempts.get(step).map_or(default_placement, |attempt| {
+                // The recomputation of a lost value precedes its check.
+                let forbidden_nodes = if self.steps[step].is_lost() {
+                    &[]
+                } else {
+                    self.checks.list_forbidden_nodes(step)
+                };
+                let turn =
+                    (self.seed as usize).wrapping_add(self.plan_count as usize + nodes.len());
+                place_step(&attempt.history, forbidden_nodes, &candidates, turn, now)
+            });
+            match placement {
+                Placement::Plan => {}
+                Placement::Assign(node) => _ = nodes.insert(step, node),
+                Placement::Wait(WaitReason::Backoff { end_time }) => {
+                    self.attempts.delay_step_until(step, end_time);
+                }
+                Placement::Wait(reason) if has_ready_worker => {
+                    self.wait_reasons.insert(step, reason);
+                    self.attempts.delay_step_until(step, now + PLACEMENT_INTERVAL);
+                }
+                // The whole run waits, so one entry stands for all its steps.
+                Placement::Wait(reason) => {
+                    self.needs_replanning = true;
+                    if self.wait_reasons.is_empty() {
+                        self.wait_reasons.insert(step, reason);
+                    }
+                }
+                Placement::Unsatisfiable(reason) => {
+                    if let Some(spending) = self.attempts.take_spending(step) {
+                        self.add_spending(step, spending);
+                    }
+                    self.abort_step(step, reason);
+                }
+            }
+            matches!(placement, Placement::Plan | Placement::Assign(_))
+        });
+        nodes
+    }
+}
