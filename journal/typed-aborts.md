@@ -10,6 +10,6 @@ A step now has an `AbortReason` and a separate log, and a worker that returns a 
 | --- | --- |
 | A reason inside `AnswerStatus::Failed` | Rejected. `Answer` is also the layout of the documented binary API, so old clients would break. |
 | Store the reason, and format it for each request | Rejected. Old reports have only text, so both paths would stay. The text also needs the graph's names. |
-| A `FailureKind` beside each failed output | Chosen, as report format 2. It costs 34 bytes for each failed output. |
+| A `FailureKind` beside each failed output | Chosen, as report format 2. It costs up to 35 bytes for each failed output. |
 
 `migrate_version_1` is the only function that still reads a message. It keeps the false match for reports that old releases wrote.

@@ -82,7 +82,7 @@ mod tests {
 
     /// A report of version 1 with no usage, an empty timeline, and one unnamed failed output.
     fn encode_version_1(message: &str) -> Vec<u8> {
-        let header = [1, 0, 0, 0, 0, 0, 0, 1, 0];
+        let header = [1, 0, 0, 0, 0, 0, 0, 1, 0, 32];
         [&header[..], &[7; 32], &[1, message.len() as u8], message.as_bytes()].concat()
     }
 
