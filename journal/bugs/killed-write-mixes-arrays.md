@@ -15,6 +15,8 @@ Each array, chunk or file was renamed or written separately.
 
 ## Fix
 
+[One commit routine](../local-commits.md) has since replaced this code and its tests.
+
 `transactions.py` first replaces each changed local file by a symbolic link through one shared link, which changes no contents.
 One rename of the shared link commits them all. The next write of those files finishes a killed writer's transaction.
 

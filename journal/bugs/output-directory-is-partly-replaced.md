@@ -21,7 +21,7 @@ loss can still interrupt them.
 ## Test
 
 `outputs_are_written_across_file_systems` in `crates/hashfold/tests/objects/destinations.rs`, and the unit tests in
-`crates/client/src/replacement.rs` and `signals.rs`.
+`crates/client/src/commit`.
 
 ## Cost
 

@@ -1,12 +1,8 @@
 """No reader sees earlier and new values together, at whatever point a writer is killed."""
 
-import contextlib
 import contextvars
-import errno
-import itertools
-import shutil
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -16,122 +12,16 @@ import numpy as np
 import pytest
 import test_output
 import xarray as xr
-from hashfold.arrays.output import staging, transactions, zarr_output
+from hashfold.arrays.output import staging, zarr_output
 from test_output import (
     CHUNK_ENCODING,
     SERIES,
-    fail_changes,
     load_store,
-    read_files,
-    restore_files,
 )
 
 pytestmark = [pytest.mark.usefixtures("cluster"), pytest.mark.filterwarnings("ignore")]
 
 lazy, store = test_output.lazy, test_output.store
-# It covers the first and the last chunk only in part.
-REGION = {"time": slice(1, 5)}
-SERIES_WITH_REGION = SERIES + xr.DataArray([0, 1, 1, 1, 1, 0], dims="time")
-# Each write, and the store's contents after it.
-WRITES: dict[str, tuple[Callable[[Any, Any], Any], xr.Dataset]] = {
-    "arrays": (lambda data, path: (data + 1).to_zarr(path, mode="a"), SERIES + 1),
-    "region": (
-        lambda data, path: (data.isel(REGION) + 1).drop_vars("x").to_zarr(path, region=REGION),
-        SERIES_WITH_REGION,
-    ),
-}
-
-
-@contextlib.contextmanager
-def copy_after_each_rename(directory: Path, copies: Path) -> Iterator[None]:
-    """Each copy is what a writer leaves that is killed at that point."""
-    rename_file, counter = transactions.rename_file, itertools.count()
-
-    def rename_and_copy(source: Path, destination: Path) -> None:
-        rename_file(source, destination)
-        shutil.copytree(directory, copies / f"{next(counter):03}", symlinks=True)
-
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(transactions, "rename_file", rename_and_copy)
-        yield
-
-
-@pytest.mark.parametrize(("name", "zarr_format"), [("arrays", 2), ("region", 3)])
-def test_killed_local_write_leaves_one_version_and_is_repeated(
-    lazy: xr.Dataset, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, name: str, zarr_format: int
-) -> None:
-    monkeypatch.setattr(zarr_output, "MIN_STREAMED_BYTES", 0)
-    (write_store, expected), path = WRITES[name], tmp_path / "output"
-    SERIES.to_zarr(path, encoding=CHUNK_ENCODING, zarr_format=zarr_format)
-    with copy_after_each_rename(path, tmp_path / "copies"):
-        write_store(lazy, path)
-    copies = sorted((tmp_path / "copies").iterdir())
-    states = [load_store(copy) for copy in copies]
-    switch_index = [state.equals(expected) for state in states].index(True)
-    assert all(state.equals(SERIES) for state in states[:switch_index])
-    assert all(state.equals(expected) for state in states[switch_index:])
-    for index in (0, switch_index - 1, switch_index, -2):
-        xr.testing.assert_equal(hashfold.open_dataset(copies[index]).compute(), states[index])
-        write_store(lazy, copies[index])
-        xr.testing.assert_equal(load_store(copies[index]), expected)
-        assert not any(item.is_symlink() for item in copies[index].rglob("*"))
-
-
-def test_killed_write_of_several_files_leaves_one_version(lazy: xr.Dataset, tmp_path: Path) -> None:
-    def list_paths(directory: Path) -> list[Path]:
-        return [directory / "0.nc", directory / "1.nc"]
-
-    (directory := tmp_path / "output").mkdir()
-    xr.save_mfdataset([SERIES] * 2, list_paths(directory))
-    with copy_after_each_rename(directory, tmp_path / "copies"):
-        xr.save_mfdataset([lazy + 1] * 2, list_paths(directory))
-    for copy in [*(tmp_path / "copies").iterdir()]:
-        first, second = map(xr.load_dataset, list_paths(copy))
-        xr.testing.assert_equal(first, second)
-        xr.save_mfdataset([lazy + 1] * 2, list_paths(copy))
-        assert not any(path.is_symlink() for path in list_paths(copy))
-        assert not list(copy.glob("hashfold-commit-*"))
-
-
-def read_chunk_versions(path: str) -> set[str]:
-    """Of the time steps that both `WRITES` change. A chunk that cannot be read has no version."""
-    versions = set()
-    for name, index in itertools.product(SERIES, range(1, 5)):
-        variable = xr.open_dataset(path, engine="zarr")[name][index, 0]
-        with contextlib.suppress(RuntimeError, ValueError):
-            versions.add({0: "earlier", 1: "new"}[int(variable - SERIES[name][index, 0])])
-    return versions
-
-
-@pytest.mark.parametrize("store", ["directory"], indirect=True)
-@pytest.mark.parametrize("compressors", ["auto", None])
-@pytest.mark.parametrize("name", WRITES)
-def test_killed_write_without_an_atomic_step_leaves_no_mix(
-    lazy: xr.Dataset, store: str, monkeypatch: pytest.MonkeyPatch, name: str, compressors: Any
-) -> None:
-    def refuse_link(*_: Any) -> None:
-        raise OSError(errno.EPERM, "the file system has no symbolic links")
-
-    monkeypatch.setattr(Path, "symlink_to", refuse_link)
-    write_store, expected = WRITES[name]
-    SERIES.to_zarr(
-        store, encoding={key: {"chunks": (2, 2), "compressors": compressors} for key in SERIES}
-    )
-    files, seen_versions = read_files(store), []
-    for index in itertools.count(step=2):
-        restore_files(store, files)
-        with (
-            fail_changes(index, is_permanent=True) as failed_indexes,
-            contextlib.suppress(hashfold.HashfoldError),
-        ):
-            write_store(lazy, store)
-        seen_versions.append(read_chunk_versions(store))
-        if not failed_indexes:
-            break
-        write_store(lazy, store)
-        xr.testing.assert_equal(load_store(store), expected)
-    assert {"earlier", "new"} not in seen_versions
-    assert (seen_versions[0], seen_versions[-1]) == ({"earlier"}, {"new"})
 
 
 def test_rewrite_keeps_the_other_arrays_of_an_opened_store(tmp_path: Path) -> None:
@@ -206,38 +96,6 @@ def test_new_variable_is_refused_after_a_concurrent_append(
     with pytest.raises(ValueError, match="time"):
         lazy.isel(time=slice(4))[["pr"]].rename(pr="other").to_zarr(store, mode="a")
     xr.testing.assert_equal(load_store(store), SERIES)
-
-
-def test_pattern_omits_a_file_that_a_killed_write_did_not_add(
-    lazy: xr.Dataset, tmp_path: Path
-) -> None:
-    (directory := tmp_path / "output").mkdir()
-    SERIES.isel(time=[0]).to_netcdf(directory / "0.nc")
-    with copy_after_each_rename(directory, tmp_path / "copies"):
-        parts = [lazy.isel(time=[index]) for index in (1, 2)]
-        xr.save_mfdataset(parts, [directory / "1.nc", directory / "2.nc"])
-    copies = (tmp_path / "copies").iterdir()
-    assert {hashfold.open_dataset(copy / "*.nc").sizes["time"] for copy in copies} == {1, 3}
-
-
-@pytest.mark.parametrize("store", ["directory"], indirect=True)
-def test_placeholders_keep_the_earlier_chunks_through_repeated_failures(
-    lazy: xr.Dataset, store: str, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    def refuse_link(*_: Any) -> None:
-        raise OSError(errno.EPERM, "the file system has no symbolic links")
-
-    monkeypatch.setattr(Path, "symlink_to", refuse_link)
-    SERIES.to_zarr(store, encoding=CHUNK_ENCODING)
-    earlier_files, placeholder_count = read_files(store), 0
-    for index in (2, 3):
-        with fail_changes(index, is_permanent=True), pytest.raises(hashfold.HashfoldError):
-            (lazy + 1).to_zarr(store, mode="a")
-        for name, contents in read_files(store).items():
-            if name in earlier_files and contents.startswith(b"<hashfold:"):
-                assert earlier_files[name] in contents
-                placeholder_count += 1
-    assert placeholder_count > 0
 
 
 def test_second_of_two_concurrent_local_appends_is_refused(

@@ -3,11 +3,8 @@
 import contextlib
 import contextvars
 import fcntl
-import functools
 import itertools
 import os
-import shutil
-import signal
 import tempfile
 import threading
 from collections.abc import Callable, Iterator
@@ -22,8 +19,9 @@ import netCDF4
 import numpy as np
 import pytest
 import xarray as xr
+from hashfold import _native
 from hashfold.arrays import planner
-from hashfold.arrays.output import staging, transactions, zarr_output
+from hashfold.arrays.output import staged_files, zarr_output
 from xarray.backends.writers import save_mfdataset
 from zarr.storage import FsspecStore, ZipStore
 
@@ -37,7 +35,6 @@ SERIES = xr.Dataset(
     {"time": xr.date_range("2000-01-01", periods=6, freq="6h"), "x": [10.0, 20.0]},
 )
 CHUNK_ENCODING = {name: {"chunks": (2, 2)} for name in SERIES}
-RENAMES: list[tuple[Any, str]] = [(shutil, "move"), (transactions, "rename_file")]
 WRITERS: dict[str, Callable[..., Any]] = {
     "Dataset.to_netcdf": lambda data, path, **options: data.to_netcdf(path, **options),
     "DataArray.to_netcdf": lambda data, path, **options: data.tas.to_netcdf(path, **options),
@@ -85,13 +82,8 @@ def load_store(store: Any, **options: Any) -> xr.Dataset:
 
 
 @contextlib.contextmanager
-def fail_changes(
-    first_index: int, is_permanent: bool, has_exchange: bool = False
-) -> Iterator[list[int]]:
-    """Fails one change to an output. If the later ones fail too, that is like a killed client.
-
-    Without `has_exchange`, a directory has no atomic exchange, which needs the most changes.
-    """
+def fail_changes(first_index: int, is_permanent: bool) -> Iterator[list[int]]:
+    """Fails one change to an output. If the later ones fail too, that is like a killed client."""
     counter, failed_indexes = itertools.count(), []
 
     def wrap_function(original: Callable[..., Any]) -> Callable[..., Any]:
@@ -105,9 +97,11 @@ def fail_changes(
         return change_output
 
     with pytest.MonkeyPatch.context() as patch:
-        exchange_paths = wrap_function(staging.exchange_paths) if has_exchange else lambda *_: False
-        patch.setattr(staging, "exchange_paths", exchange_paths)
-        for owner, name in (*RENAMES, (FsspecStore, "set"), (FsspecStore, "delete")):
+        for owner, name in (
+            (_native, "commit_outputs"),
+            (FsspecStore, "set"),
+            (FsspecStore, "delete"),
+        ):
             patch.setattr(owner, name, wrap_function(getattr(owner, name)))
         yield failed_indexes
 
@@ -200,7 +194,8 @@ def test_empty_temporary_file_has_the_netcdf_output(lazy: xr.Dataset, tmp_path: 
         xr.testing.assert_equal(xr.load_dataset(file.name), SERIES)
         # A reader's file is not overwritten.
         with netCDF4.Dataset(file.name) as reader:
-            (lazy[["pr"]] + 1).to_netcdf(file.name)
+            with pytest.raises(hashfold.HashfoldError, match="close that first"):
+                (lazy[["pr"]] + 1).to_netcdf(file.name)
             np.testing.assert_array_equal(reader["pr"][:], SERIES.pr)
     assert not list(tmp_path.iterdir())
 
@@ -288,31 +283,8 @@ def test_failure_of_any_change_mixes_no_outputs(
             # The append had been committed, or only the consolidated metadata was left to write.
             assert is_permanent
         xr.testing.assert_equal(load_store(store, consolidated=False), expected)
-    assert index > 3
+    assert index > 3 if "://" in store else index == 1
     xr.testing.assert_equal(load_store(store), expected)
-
-
-@pytest.mark.parametrize("zarr_format", [2, 3])
-@pytest.mark.parametrize("group", [None, "night"])
-@pytest.mark.parametrize("mode", ["w", "a"])
-def test_failed_write_with_exchanges_is_undone(
-    lazy: xr.Dataset, tmp_path: Path, mode: Any, group: Any, zarr_format: int
-) -> None:
-    path = tmp_path / "output"
-    lazy.to_zarr(path, group=group, encoding=CHUNK_ENCODING, zarr_format=zarr_format)
-    files = read_files(tmp_path)
-    for index in itertools.count():
-        with (
-            fail_changes(index, False, has_exchange=True) as failed_indexes,
-            contextlib.suppress(hashfold.UnavailableError),
-        ):
-            (lazy + 1).to_zarr(path, mode=mode, group=group, zarr_format=zarr_format)
-        if not failed_indexes:
-            break
-        assert read_files(tmp_path) == files
-    # Only the replacement of a whole store is a single change.
-    assert index > (0 if mode == "w" and group is None else 1)
-    xr.testing.assert_equal(load_store(path, group=group), SERIES + 1)
 
 
 def test_failed_region_write_is_undone(lazy: xr.Dataset, store: str) -> None:
@@ -435,7 +407,7 @@ def test_replacement_removes_only_abandoned_staging_directories(
     lazy: xr.Dataset, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, year: int
 ) -> None:
     path, other_path = (tmp_path / f"{'x' * 48}{item}.zarr" for item in (1990, year))
-    (staging.create_staging_directory(path) / "new").mkdir()
+    (tmp_path / ".hashfold-download-killed/0/new").mkdir(parents=True)
     finish_writes = zarr_output.ZarrWriter.finish_writes
 
     def replace_and_finish(writer: zarr_output.ZarrWriter) -> None:
@@ -455,7 +427,7 @@ def test_deleted_staging_file_fails_the_write(
     finish_writes = zarr_output.ZarrWriter.finish_writes
 
     def delete_and_finish(writer: zarr_output.ZarrWriter) -> None:
-        next(tmp_path.glob(".hashfold-*/new/tas/zarr.json")).unlink()
+        next(tmp_path.glob(".hashfold-*/0/new/tas/zarr.json")).unlink()
         finish_writes(writer)
 
     monkeypatch.setattr(zarr_output.ZarrWriter, "finish_writes", delete_and_finish)
@@ -475,56 +447,6 @@ def test_rewritten_output_keeps_its_owner_and_group(
     WRITERS[name](lazy + 1, path)
     status = path.stat()
     assert (status.st_uid, status.st_gid, status.st_mode & 0o777) == (*ids, 0o770)
-
-
-@pytest.mark.parametrize("zarr_format", [2, 3])
-@pytest.mark.parametrize("group", [None, "night"])
-@pytest.mark.parametrize("mode", ["w", "a"])
-def test_store_is_whole_after_each_rename(
-    lazy: xr.Dataset,
-    tmp_path: Path,
-    monkeypatch: pytest.MonkeyPatch,
-    mode: Any,
-    group: Any,
-    zarr_format: int,
-) -> None:
-    """A client may be killed after any of them."""
-    path, names = tmp_path / "output", ["tas", "pr"]
-    SERIES.to_zarr(path, group=group, encoding=CHUNK_ENCODING, zarr_format=zarr_format)
-    states = []
-
-    def rename_and_load(original: Callable[..., Any], *args: Any) -> Any:
-        result = original(*args)
-        states.append(load_store(path, group=group)[names])
-        return result
-
-    for owner, name in (*RENAMES, (staging, "exchange_paths")):
-        monkeypatch.setattr(owner, name, functools.partial(rename_and_load, getattr(owner, name)))
-    (lazy[names] + 1).to_zarr(path, mode=mode, group=group, zarr_format=zarr_format)
-    assert states[-1].equals(SERIES[names] + 1)
-    assert all(state.equals(SERIES[names]) or state.equals(states[-1]) for state in states)
-
-
-def test_termination_signal_waits_for_the_commit(
-    lazy: xr.Dataset, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    SERIES.to_zarr(tmp_path / "output", encoding=CHUNK_ENCODING)
-    states, move = [], transactions.rename_file
-
-    def signal_and_move(*args: Any) -> Any:
-        signal.raise_signal(signal.SIGTERM)
-        return move(*args)
-
-    monkeypatch.setattr(transactions, "rename_file", signal_and_move)
-    handler = signal.signal(
-        signal.SIGTERM, lambda *_: states.append(load_store(tmp_path / "output"))
-    )
-    try:
-        (lazy + 1).to_zarr(tmp_path / "output", mode="a")
-    finally:
-        signal.signal(signal.SIGTERM, handler)
-    assert states
-    assert all(state.equals(SERIES + 1) for state in states)
 
 
 def test_members_with_equal_labels_are_appended(lazy: xr.Dataset, store: str) -> None:
@@ -686,13 +608,13 @@ def test_netcdf_append_discards_no_write_of_another_program(tmp_path: Path) -> N
     path.write_text("earlier")
     with (
         pytest.raises(hashfold.HashfoldError, match="another writer"),
-        staging.stage_files([path], keeps_contents=True),
+        staged_files.stage_files([path], keeps_contents=True),
     ):
         path.write_text("the other program's")
     with path.open() as stream:
         # HDF5 takes this lock for writing.
         fcntl.flock(stream, fcntl.LOCK_EX)
-        with pytest.raises(BlockingIOError), staging.stage_files([path], keeps_contents=True):
+        with pytest.raises(BlockingIOError), staged_files.stage_files([path], keeps_contents=True):
             pass
     assert path.read_text() == "the other program's"
 

@@ -6,13 +6,13 @@
 use crate::api::binary::{decode_frame, encode_hashes, take_bytes};
 use crate::api::{DownloadEntry, ErrorBody, ErrorCode, MAX_BATCHED_BLOB_BYTES};
 use crate::client::{run_blocking, run_concurrently};
+use crate::commit::{MergePolicy, StagingDirectory};
 use crate::connection::Request;
 use crate::large_download::LargeBlob;
-use crate::staging::StagingDirectory;
 use crate::{Client, ClientError, Progress, Result};
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use hashfold_model::{Handle, Hash, Kind, Object, Tree};
+use hashfold_model::{Handle, Hash, Kind, Map, Object, Set, Tree};
 use hyper::Method;
 use std::fs::File;
 use std::io::{self, Write};
@@ -154,8 +154,10 @@ impl Client {
         if crate::is_bucket_url(path) {
             return self.write_to_url(hash, path).await;
         }
-        let target = Target { hash, size: 0, path: path.into() };
-        self.download_targets(vec![target], get_staging_parent(path)).await
+        let staging = create_staging_directory(path)?;
+        let root = staging.get_staged_path();
+        self.download_targets(vec![Target { hash, size: 0, path: root.clone() }]).await?;
+        run_blocking(|| Ok(staging.commit(Map::from_iter([(root, MergePolicy::Refuse)]))?)).await
     }
 
     /// Writes each object to `directory/NAME`. See [`crate::validate_output_names`].
@@ -168,19 +170,26 @@ impl Client {
         if crate::is_bucket_url(directory) {
             return self.write_outputs_to_url(outputs, directory).await;
         }
+        let staging = create_staging_directory(directory)?;
+        let root = staging.get_staged_path();
+        let parents = outputs.iter().filter_map(|(name, _)| Some(name.rsplit_once('/')?.0));
+        for parent in parents.chain([""]).collect::<Set<_>>() {
+            std::fs::create_dir_all(root.join(parent))
+                .map_err(|error| ClientError::from_path(&directory.join(parent), error))?;
+        }
         let create_target = |(name, Handle { hash, size, .. }): &(&str, Handle)| Target {
             hash: *hash,
             size: *size,
-            path: directory.join(name),
+            path: root.join(name),
         };
-        self.download_targets(outputs.iter().map(create_target).collect(), directory).await
+        self.download_targets(outputs.iter().map(create_target).collect()).await?;
+        let trees = outputs.iter().filter(|(_, handle)| handle.kind == Kind::Tree);
+        let policies = trees.map(|(name, _)| (root.join(name), MergePolicy::Refuse));
+        let policies = policies.chain([(root.clone(), MergePolicy::Keep)]).collect();
+        run_blocking(|| Ok(staging.commit(policies)?)).await
     }
 
-    async fn download_targets(&self, mut targets: Vec<Target>, directory: &Path) -> Result<()> {
-        let mut staging = StagingDirectory::create(directory)?;
-        for target in &mut targets {
-            target.path = staging.add_target(std::mem::take(&mut target.path))?;
-        }
+    async fn download_targets(&self, mut targets: Vec<Target>) -> Result<()> {
         let mut entry_count = 0;
         while !targets.is_empty() {
             entry_count += targets.len();
@@ -189,7 +198,7 @@ impl Client {
             let directories = run_concurrently(requests, CONCURRENT_REQUEST_COUNT).await?;
             targets = list_entries(directories.into_iter().flatten(), entry_count)?;
         }
-        run_blocking(|| staging.commit()).await
+        Ok(())
     }
 
     /// Creates the files and empty directories of `targets`, and returns the directories' trees.
@@ -226,8 +235,8 @@ pub trait ClosureSource {
 
 /// Like [`Client::download`], from `source`.
 pub fn write_closure(source: &mut impl ClosureSource, root: Handle, path: &Path) -> Result<()> {
-    let mut staging = StagingDirectory::create(get_staging_parent(path))?;
-    let mut pending = vec![(root, staging.add_target(path.into())?)];
+    let staging = create_staging_directory(path)?;
+    let mut pending = vec![(root, staging.get_staged_path())];
     let mut entry_count = 0;
     while let Some((handle, path)) = pending.pop() {
         entry_count += 1;
@@ -244,7 +253,8 @@ pub fn write_closure(source: &mut impl ClosureSource, root: Handle, path: &Path)
         };
         result.map_err(|error| ClientError::from_path(&path, error))?;
     }
-    staging.commit()
+    let policies = Map::from_iter([(staging.get_staged_path(), MergePolicy::Refuse)]);
+    Ok(staging.commit(policies)?)
 }
 
 fn check_entry_count(entry_count: usize) -> Result<()> {
@@ -253,8 +263,9 @@ fn check_entry_count(entry_count: usize) -> Result<()> {
     })
 }
 
-fn get_staging_parent(path: &Path) -> &Path {
-    if path.is_dir() { path } else { path.parent().unwrap_or(path) }
+fn create_staging_directory(target: &Path) -> Result<StagingDirectory> {
+    crate::validate_output_path(target)?;
+    Ok(StagingDirectory::create(target)?)
 }
 
 /// The next level of a download that has written `entry_count` entries.

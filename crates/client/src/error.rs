@@ -55,4 +55,10 @@ impl ClientError {
     }
 }
 
+impl From<crate::commit::CommitError> for ClientError {
+    fn from(error: crate::commit::CommitError) -> Self {
+        Self::from_path(&error.path, error.cause)
+    }
+}
+
 pub type Result<T, E = ClientError> = std::result::Result<T, E>;

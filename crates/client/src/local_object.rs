@@ -1,6 +1,6 @@
 //! Hashes local files and directories, in parallel and with memory independent of file sizes.
 
-use crate::staging::is_staging_directory;
+use crate::commit::{is_absent_entry, is_internal_entry};
 use crate::{ClientError, Result};
 use blake3::hazmat::{self, ChainingValue, HasherExt, Mode};
 use bytes::Bytes;
@@ -153,8 +153,10 @@ fn hash_directory(
 fn list_names(path: &Path) -> Result<Vec<String>> {
     let mut names = Vec::new();
     for entry in fs::read_dir(path).map_err(|error| ClientError::from_path(path, error))? {
-        let name = entry.map_err(|error| ClientError::from_path(path, error))?.file_name();
-        if is_staging_directory(&path.join(&name)) {
+        let entry = entry.map_err(|error| ClientError::from_path(path, error))?;
+        let (name, is_link) =
+            (entry.file_name(), entry.file_type().is_ok_and(|kind| kind.is_symlink()));
+        if is_internal_entry(&entry.path()) || is_link && is_absent_entry(&entry.path()) {
             continue;
         }
         names.push(name.into_string().map_err(|name| {

@@ -2,7 +2,9 @@
 
 use crate::descriptor::{duplicate_descriptor, find_descriptor};
 use anyhow::{Context, ensure};
-use hashfold_client::StagingDirectory;
+use clap::builder::{PathBufValueParser, TypedValueParser};
+use hashfold_client::commit::StagingDirectory;
+use hashfold_client::validate_output_path;
 use libc::STDOUT_FILENO;
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
@@ -10,6 +12,19 @@ use std::path::{Path, PathBuf};
 
 pub fn is_standard_output(path: &Path) -> bool {
     find_descriptor(path, STDOUT_FILENO) == Some(STDOUT_FILENO)
+}
+
+/// Checks the `-o DIR` of a job before the job is submitted.
+pub fn create_directory_parser() -> impl TypedValueParser<Value = PathBuf> {
+    PathBufValueParser::new().try_map(|path| {
+        validate_output_path(&path)?;
+        ensure!(
+            !is_standard_output(&path),
+            "outputs need a directory; `hashfold get HASH` writes one to standard output"
+        );
+        ensure!(path.is_dir() || !path.exists(), "it is not a directory");
+        Ok(path)
+    })
 }
 
 pub enum Destination {
@@ -29,6 +44,7 @@ impl Destination {
         if hashfold_client::is_bucket_url(path) {
             return Ok(Self::Path(path.into()));
         }
+        validate_output_path(path).map_err(io::Error::other)?;
         match fs::metadata(path) {
             Ok(metadata) if metadata.is_file() || metadata.is_dir() => {
                 path.canonicalize().map(Self::Path)
@@ -52,8 +68,8 @@ impl OutputFile {
         let open_file = || match Destination::open(path)? {
             Destination::Stream(file) => anyhow::Ok((file, None)),
             Destination::Path(target) => {
-                let mut staging = StagingDirectory::create(target.parent().unwrap_or(&target))?;
-                Ok((File::create_new(staging.add_target(target)?)?, Some(staging)))
+                let staging = StagingDirectory::create(&target)?;
+                Ok((File::create_new(staging.get_staged_path())?, Some(staging)))
             }
         };
         let (file, staging) = open_file().with_context(|| describe_write_error(path))?;
@@ -63,8 +79,7 @@ impl OutputFile {
     pub fn commit(mut self) -> io::Result<()> {
         self.writer.flush()?;
         let Some(staging) = self.staging else { return Ok(()) };
-        self.writer.get_ref().sync_all()?;
-        staging.commit().map_err(io::Error::other)
+        staging.commit(Default::default()).map_err(io::Error::other)
     }
 }
 

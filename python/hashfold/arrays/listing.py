@@ -20,6 +20,7 @@ from fsspec import AbstractFileSystem
 from fsspec.implementations.local import LocalFileSystem, make_path_posix
 from zarr.abc.store import Store
 
+from hashfold import _native
 from hashfold.arrays.collector import pause_collector
 from hashfold.arrays.file_systems import (
     BucketFileSystem,
@@ -30,7 +31,6 @@ from hashfold.arrays.file_systems import (
 from hashfold.arrays.icechunk_input import ROOT_PATH, IcechunkFileSystem
 from hashfold.arrays.icechunk_session import is_icechunk_store
 from hashfold.arrays.kernels import has_fifth_revision_rules
-from hashfold.arrays.output.transactions import find_transaction
 from hashfold.arrays.storage import TIME_VERSION_MARK, StoredFile
 from hashfold.client import has_default_client
 from hashfold.errors import (
@@ -134,7 +134,7 @@ def list_files(file_system: AbstractFileSystem, path: str) -> Iterator[StoredFil
     else:
         for details in file_system.ls(path, detail=True):
             name = details["name"].rstrip("/")
-            if details.get("islink") and find_transaction(Path(name)) and not os.path.exists(name):
+            if details.get("islink") and _native.is_absent_entry(name):
                 continue
             if file := find_entry(file_system, name, details):
                 yield file
@@ -163,7 +163,7 @@ def match_local_names(directory: str, pattern: str, is_last: bool) -> list[Match
             if error.errno not in (errno.ENOENT, errno.ELOOP):
                 raise
             # A broken link stands for a file that is lost, unless a killed write left it.
-            if is_last and os.path.islink(path) and not find_transaction(Path(path)):
+            if is_last and os.path.islink(path) and not _native.is_absent_entry(path):
                 raise
     return matches
 

@@ -10,8 +10,7 @@ from zarr.abc.store import OffsetByteRequest, RangeByteRequest, Store, SuffixByt
 from zarr.core.buffer import Buffer
 
 from hashfold.arrays.listing import find_entry, list_files, match_names
-from hashfold.arrays.output.staging import STAGING_PREFIX
-from hashfold.arrays.output.transactions import TRANSACTION_PREFIX
+from hashfold.arrays.output.staging import INTERNAL_PREFIXES
 from hashfold.arrays.storage import StoredFile, plan_listings
 from hashfold.arrays.versions import check_version, create_change_error, read_version
 from hashfold.errors import InvalidInputError
@@ -130,7 +129,7 @@ class SnapshotStore(Store):
         for pattern in ("*", ".*"):
             for match in await asyncio.to_thread(match_names, self._file_system, path, pattern):
                 name = match.path.rpartition("/")[2]
-                if match.file is None and not name.startswith((STAGING_PREFIX, TRANSACTION_PREFIX)):
+                if match.file is None and not name.startswith(INTERNAL_PREFIXES):
                     yield name
 
     async def list_prefix(self, prefix: str) -> AsyncIterator[str]:

@@ -3,6 +3,7 @@
 //! Graphs cross the boundary as graph files, and replies as the HTTP API's JSON records, so the
 //! Python package contains no hashing or encoding of its own.
 
+mod commit;
 mod export;
 mod storage;
 
@@ -342,6 +343,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add("KERNELS", PyBytes::new(module.py(), KERNELS))?;
     module.add("CLAIM_DIRECTORY", hashfold_client::CLAIM_DIRECTORY)?;
     module.add_function(wrap_pyfunction!(export::export_tree, module)?)?;
+    commit::add_bindings(module)?;
     module.add_class::<Connection>()?;
     module.add_class::<storage::BucketConnection>()?;
     module.add_class::<storage::TreeConnection>()?;

@@ -12,6 +12,7 @@ mod storage;
 mod timeline;
 
 use crate::cluster_command::is_cluster_down;
+use crate::destination::create_directory_parser;
 use crate::output::Output;
 use crate::{ExitStatus, arguments::GlobalOptions, progress::ProgressDisplay};
 use administration::{TenantCommand, TokenCommand};
@@ -34,7 +35,7 @@ pub enum ClientCommand {
         #[command(flatten)]
         submission: SubmissionArguments,
         /// Download each output to DIR/NAME. The nodes write to a DIR that is an s3:// URL
-        #[arg(short, long, value_name = "DIR")]
+        #[arg(short, long, value_name = "DIR", value_parser = create_directory_parser())]
         output_directory: Option<PathBuf>,
     },
     /// Submit a graph, and return once the job is accepted
@@ -43,7 +44,7 @@ pub enum ClientCommand {
     Wait {
         job: JobId,
         /// Download each output to DIR/NAME. The nodes write to a DIR that is an s3:// URL
-        #[arg(short, long, value_name = "DIR")]
+        #[arg(short, long, value_name = "DIR", value_parser = create_directory_parser())]
         output_directory: Option<PathBuf>,
     },
     /// Print a job's state, counters and time breakdown

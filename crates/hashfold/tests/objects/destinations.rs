@@ -56,6 +56,29 @@ fn replay_refuses_a_url() {
 }
 
 #[test]
+fn an_output_that_is_no_local_path_and_no_bucket_is_refused() {
+    let cluster = Cluster::start(1);
+    let workspace = &cluster.workspace;
+    GraphText::new().add_step("step", "echo", &[]).write_file(workspace, "graph");
+    let hash = put_path(&cluster, "graph");
+    let count_entries = || fs::read_dir(workspace.get_path("")).unwrap().count();
+    let expected_count = count_entries();
+    for url in ["s3a://bucket/results", "S3://bucket", "s3:/bucket/results", "file:///results"] {
+        for [command, argument] in [["run", "graph"], ["upload", "graph"], ["get", &hash]] {
+            let output = cluster.run_command(&[command, argument, "-o", url]);
+            output.expect_invalid_input(&[url, "unsupported URL"]);
+        }
+    }
+    for path in ["-", "/dev/stdout"] {
+        cluster
+            .run_command(&["run", "graph", "-o", path])
+            .expect_invalid_input(&["need a directory"]);
+    }
+    assert_eq!(count_entries(), expected_count);
+    cluster.expect_success(&["run", "graph", "-o", "./s3a:/results"]);
+}
+
+#[test]
 fn the_files_of_an_interrupted_download_are_not_uploaded_and_the_next_download_removes_them() {
     let cluster = Cluster::start(1);
     let workspace = &cluster.workspace;

@@ -4,5 +4,5 @@
 - `value_hooks` checks the values and labels, by `appending`, `encodings` and `relabeling`;
 - `zarr_hooks` and `zarr_output` write the arrays to a `staged_store`, which is a
   `staged_directory` or a `staged_object_store`;
-- `staging` replaces local files.
+- `staged_files` and `local_zarr` commit local outputs, and `deferred_writes` those of Dask.
 """

@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from typing import Any
 
+import numpy as np
 import xarray as xr
 
 from hashfold.arrays.array import LazyArray
@@ -43,8 +44,26 @@ def label_variables(item: Any, computed: Any, computations: list[str | None]) ->
     return computed
 
 
+def is_dask_variable(variable: xr.Variable) -> bool:
+    return variable.chunks is not None and not is_lazy(variable)
+
+
+def compute_lazy_variables(item: Any) -> Any:
+    """xarray computes only one kind of chunked array, and Dask's need not fit in memory."""
+    if not any(map(is_dask_variable, list_variables(item))):
+        return item.compute()
+    hidden = item.copy(deep=False)
+    for variable in filter(is_dask_variable, list_variables(hidden)):
+        variable._data = np.broadcast_to(np.zeros((), variable.dtype), variable.shape)
+    computed = hidden.compute(descriptions=describe_object(item)[1])
+    for variable, result in zip(list_variables(item), list_variables(computed), strict=True):
+        if is_dask_variable(variable):
+            result._data = variable._data
+    return computed
+
+
 def compute_into_memory(item: Any) -> Any:
-    computed = item.compute() if is_lazy(item) else item
+    computed = compute_lazy_variables(item) if is_lazy(item) else item
     computations = [
         find_variable_computation(computed, variable) for variable in list_variables(computed)
     ]

@@ -19,7 +19,7 @@ from xarray.backends import writers
 from xarray.backends.common import ArrayWriter, _normalize_path
 from xarray.core.utils import is_remote_uri
 
-from hashfold.arrays.output import remote_targets, zarr_output
+from hashfold.arrays.output import remote_targets, zarr_hooks, zarr_output  # noqa: F401 (a hook)
 from hashfold.arrays.output.computing import (
     compute_into_memory,
     compute_object,
@@ -27,12 +27,11 @@ from hashfold.arrays.output.computing import (
     has_results,
     list_all_variables,
 )
-from hashfold.arrays.output.staging import stage_files
+from hashfold.arrays.output.local_zarr import write_staged_store
+from hashfold.arrays.output.staged_files import defer_file, finish_deferred_write, stage_files
 from hashfold.arrays.output.value_hooks import is_staged
-from hashfold.arrays.output.zarr_hooks import write_staged_store
 from hashfold.arrays.storage import set_variable
 from hashfold.arrays.xarray_hooks import Original, install_hook, is_lazy
-from hashfold.errors import ConcurrentWriteError
 
 WRITABLE_TYPES = (xr.Dataset, xr.DataArray, xr.DataTree)
 
@@ -61,7 +60,7 @@ def is_distributed(scheduler: Any) -> bool:
 
 
 def choose_local_scheduler(scheduler: Any) -> Any:
-    """Other processes cannot write to a staged Zarr store.
+    """For a write that only this process can stage.
 
     Tasks that are meant for a process pool may not be thread-safe, so they run one at a time.
     """
@@ -91,15 +90,18 @@ def create_result(options: Mapping[str, Any], result: Any) -> Any:
     return delayed(lambda: None)()
 
 
+def find_local_file(target: Any) -> Path | None:
+    """The regular file that the `target` of `to_netcdf` names. It need not exist."""
+    path = _normalize_path(target)
+    if not isinstance(path, str) or is_remote_uri(path) or "#mode=" in path:
+        return None
+    return Path(path) if os.path.isfile(path) or not os.path.exists(path) else None
+
+
 @contextlib.contextmanager
 def stage_netcdf_files(targets: Sequence[Any], mode: str) -> Iterator[list[Any]]:
     """Replaces those of `targets` that name regular files by temporary paths."""
-    paths = {
-        index: Path(path)
-        for index, path in enumerate(map(_normalize_path, targets))
-        if isinstance(path, str) and not is_remote_uri(path) and "#mode=" not in path
-        if os.path.isfile(path) or not os.path.exists(path)
-    }
+    paths = {index: path for index, path in enumerate(map(find_local_file, targets)) if path}
     with stage_files(list(paths.values()), keeps_contents=mode != "w") as staged_paths:
         replacements = dict(zip(paths, staged_paths, strict=True))
         yield [replacements.get(index, target) for index, target in enumerate(targets)]
@@ -107,19 +109,27 @@ def stage_netcdf_files(targets: Sequence[Any], mode: str) -> Iterator[list[Any]]
 
 @install_hook("to_netcdf", *WRITABLE_TYPES)
 def write_netcdf(original: Original, item: Any, /, *args: Any, **options: Any) -> Any:
-    if is_staged.get() or not has_results(item):
+    if is_staged.get():
         return original(item, *args, **options)
     options = bind_options(original, item, *args, **options)
-    computed = compute_object(item, compute_into_memory)
     key = "filepath" if isinstance(item, xr.DataTree) else "path"
-    if options.get(key) is None or is_deferred(computed, options):
+    path, keeps_contents = find_local_file(options.get(key)), options.get("mode", "w") != "w"
+    if not has_results(item):
+        if path is not None and keeps_contents:
+            finish_deferred_write(path)
+        return original(item, **options)
+    computed = compute_object(item, compute_into_memory)
+
+    def write_file(target: Any, **overrides: Any) -> Any:
         with set_variable(is_staged, True):
-            return original(computed, **options)
-    with (
-        stage_netcdf_files([options[key]], options.get("mode", "w")) as [target],
-        set_variable(is_staged, True),
-    ):
-        original(computed, **options | {key: target, "compute": True})
+            return original(computed, **options | {key: target} | overrides)
+
+    if path is None:
+        return write_file(options.get(key))
+    if is_deferred(computed, options):
+        return defer_file(path, keeps_contents, write_file)
+    with stage_files([path], keeps_contents) as [staged_path]:
+        write_file(staged_path, compute=True)
     return create_result(options, None)
 
 
@@ -197,26 +207,19 @@ def write_zarr(original: Original, item: Any, /, *args: Any, **options: Any) -> 
     computed = compute_object(item, compute_on_cluster if is_streamed else compute_into_memory)
     store_options = options.get("chunkmanager_store_kwargs") or {}
     scheduler = get_dask_scheduler(computed, store_options)
-    if not is_streamed and (is_deferred(computed, options) or is_distributed(scheduler)):
+    defers_writes = not is_streamed and is_deferred(computed, options)
+    if not (defers_writes or (not is_streamed and is_distributed(scheduler))):
+        store_options = {**store_options, "scheduler": choose_local_scheduler(scheduler)}
+    elif not isinstance(zarr_output.open_target(target, storage_options)[0], Path):
         with set_variable(is_staged, True):
             return original(computed, **options)
-
-    store_options = {**store_options, "scheduler": choose_local_scheduler(scheduler)}
-    overrides = {"compute": True, "chunkmanager_store_kwargs": store_options}
+    overrides = {"compute": not defers_writes, "chunkmanager_store_kwargs": store_options}
+    omits_chunks = may_omit_chunks(computed, options)
     # Other programs fill a template, and may omit chunks.
-    writes_all_chunks = options.get("compute", True) and not may_omit_chunks(computed, options)
-    if writes_all_chunks:
+    writes_all_chunks = options.get("compute", True) and not omits_chunks
+    # An earlier write's manifest may list the chunks of a deferred one.
+    if writes_all_chunks or (defers_writes and not omits_chunks):
         overrides["write_empty_chunks"] = True
-    write_store = functools.partial(original, computed, **options | overrides)
-    write_once = functools.partial(
-        write_staged_store,
-        write_store,
-        target,
-        storage_options,
-        writes_all_chunks,
-    )
-    # An append's chunks depend on the store's length.
-    if options.get("append_dim") is None:
-        with contextlib.suppress(ConcurrentWriteError):
-            return create_result(options, write_once(holds_lock=False))
-    return create_result(options, write_once(holds_lock=True))
+    write_store = functools.partial(original, computed)
+    result = write_staged_store(write_store, options | overrides, writes_all_chunks)
+    return result if defers_writes else create_result(options, result)

@@ -1,196 +1,225 @@
 """The staged store of a local directory."""
 
 import contextlib
-import fcntl
+import hashlib
 import json
 import os
-import re
-import shutil
-from collections.abc import Iterable, Iterator
+import uuid
+from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 
+from zarr.abc.store import Store
+from zarr.core.buffer import Buffer
 from zarr.storage import LocalStore, MemoryStore
 
+from hashfold import _native
+from hashfold.arrays.output.deferred_writes import (
+    CommitTask,
+    EarlierOutput,
+    create_missing_directory_error,
+    defer_commit,
+)
 from hashfold.arrays.output.staged_store import (
+    METADATA_NAMES,
     StagedStore,
-    is_under,
+    is_metadata,
+    list_prefixes,
     rank_key,
-    read_bytes,
-    read_value,
 )
-from hashfold.arrays.output.staging import (
-    Mover,
-    copy_permissions,
-    create_staging_directory,
-    defer_termination,
-    get_staging_prefix,
-    lock_output,
-)
-from hashfold.arrays.output.transactions import (
-    finish_abandoned_transactions,
-    replace_files,
-)
+from hashfold.arrays.output.staging import lock_output, remove_staging_directory
 from hashfold.errors import HashfoldError
 
 
-@contextlib.contextmanager
-def lock_directory(path: Path, operation: int) -> Iterator[None]:
-    descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
-    try:
-        fcntl.flock(descriptor, operation)
-        yield
-    finally:
-        os.close(descriptor)
+def list_keys(directory: Path) -> set[str]:
+    start = len(f"{directory}/")
+    return {f"{parent}/{name}"[start:] for parent, _, names in os.walk(directory) for name in names}
 
 
 class StagedDirectory(StagedStore):
-    """Publishes a local store by renaming."""
+    """A pickled copy, as in a Dask worker, stages in the same directory.
+
+    It also leaves a *record* there of each chunk that it reads from the target or deletes.
+    """
 
     def __init__(self, root: Path) -> None:
-        self._root = root.resolve()
-        self._mover = Mover()
-        # Opening a `LocalStore` would create its directory.
-        target = LocalStore(self._root) if self._root.exists() else MemoryStore()
-        directory = create_staging_directory(self._root)
-        # The lock marks `directory` as in use. It is taken before `directory` has any entry.
-        self._lock = contextlib.ExitStack()
-        with contextlib.suppress(OSError):
-            self._lock.enter_context(lock_directory(directory, fcntl.LOCK_SH))
-        super().__init__(target, directory)
-        if self._root.is_dir():
-            # New files inherit the group and the default ACL from it.
-            copy_permissions(self._root, self._staged.root)
-
-    @contextlib.contextmanager
-    def _acquire_lock(self) -> Iterator[None]:
-        self._root.parent.mkdir(parents=True, exist_ok=True)
-        with lock_output(self._root):
-            if self._root.exists():
-                self.target = LocalStore(self._root)
-            yield
-
-    def abort_changes(self) -> None:
-        with self._lock:
-            super().abort_changes()
-
-    def remove_directory(self) -> None:
-        with self._lock:
-            super().remove_directory()
+        self._root = _native.resolve_output(root)
+        staged_path, guard = _native.create_staging_directory(self._root)
+        # `None` in a copy.
+        self._guard: _native.Guard | None = guard
+        self._retired_entries: _native.Guard | None = None
+        super().__init__(self._open_target(), staged_path.parent)
+        (self._directory / "records").mkdir()
+        self._is_exported = False
+        # While a template is published: what it replaced, and its staged, deleted and cleared keys.
+        self._template: tuple[EarlierOutput, set[str], set[str], set[str]] | None = None
+        self._has_template = False
 
     def __str__(self) -> str:
         return str(self._root)
 
-    def _find_moved_key(self, key: str) -> str:
-        """`key`, or its directory that one rename publishes, since no other writer uses it."""
-        if "" in self._cleared_prefixes:
-            return key.partition("/")[0]
-        return min((item for item in self._cleared_prefixes if is_under(key, [item])), default=key)
+    def __getstate__(self) -> dict[str, Any]:
+        self._is_exported = True
+        local_names = ["_guard", "_retired_entries", "_target_lock", "_template"]
+        return self.__dict__ | dict.fromkeys(local_names) | {"_staged_keys": set()}
 
-    def _list_cleared_keys(self) -> list[str]:
-        """The root stays, since it may be a mount point."""
-        if "" not in self._cleared_prefixes or not self._root.exists():
-            return [*self._cleared_prefixes - {""}]
-        return [path.name for path in self._root.iterdir() if path != self._directory]
+    def _open_target(self) -> Store:
+        # Opening a `LocalStore` would create its directory.
+        return LocalStore(self._root) if self._root.exists() else MemoryStore()
 
-    def _rename_new_store(self) -> bool:
-        """Fails if the store exists, or another writer has just created it."""
-        with contextlib.suppress(OSError):
-            if not self._root.exists():
-                self._staged.root.rename(self._root)
-                return True
-        return False
+    @contextlib.contextmanager
+    def _acquire_lock(self) -> Iterator[None]:
+        with lock_output(self._root):
+            self.target = self._open_target()
+            yield
 
-    def _exchange_directories(self, prefixes: Iterable[str]) -> list[str]:
-        """Returns those of `prefixes` that the file system has exchanged."""
-        return [
-            prefix
-            for prefix in sorted(prefixes)
-            if self._mover.exchange_directory(self._staged.root / prefix, self._root / prefix)
-        ]
+    def _check_directory(self) -> None:
+        has_template = (self._directory / "template").exists()
+        if not (self._directory / "records").exists() or has_template != self._has_template:
+            raise create_missing_directory_error(self._directory)
 
-    def _remove_consolidated_metadata(self) -> None:
-        """It would describe the earlier arrays of a replaced group until its own replacement."""
-        if ".zmetadata" in self._staged_keys:
-            self._mover.remove_path(self._root / ".zmetadata", self._directory)
-        path, temporary_path = self._root / "zarr.json", self._directory / "zarr.json"
-        if "zarr.json" in self._staged_keys and path.is_file():
-            document = json.loads(path.read_bytes())
-            if document.pop("consolidated_metadata", None):
-                temporary_path.write_text(json.dumps(document))
-                self._mover.replace_path(temporary_path, path, self._directory)
+    def _get_record_path(self, key: str, kind: str) -> Path:
+        return self._directory / f"records/{hashlib.sha256(key.encode()).hexdigest()}.{kind}"
 
-    def _write_placeholders(self, keys: Iterable[str]) -> None:
-        path = self._directory / "placeholder"
-        keys = [
-            key for key in keys if read_bytes(self._staged, key) != read_bytes(self.target, key)
-        ]
-        array_paths = self.overwritten_paths | self.changed_static_paths
-        for key in self._select_overwritten_keys(keys, array_paths):
-            path.write_bytes(self._create_placeholder(key, read_value(self.target, key)).to_bytes())
-            self._mover.replace_path(path, self._root / key, self._directory)
+    def _write_record(self, key: str, kind: str, hash: bytes | None = None) -> None:
+        if not (path := self._get_record_path(key, kind)).exists():
+            temporary_path = path.with_name(uuid.uuid4().hex)
+            temporary_path.write_text(json.dumps([key, hash and hash.hex()]))
+            temporary_path.replace(path)
 
-    def _replace_files(self) -> bool:
-        """Returns whether one atomic step has published the changes."""
-        keys = sorted(self._staged_keys | self._deleted_keys, key=rank_key)
-        finish_abandoned_transactions(self._root, [self._root / key for key in keys])
-        if self._cleared_prefixes:
-            return False
-        keys = [key for key in keys if key in self._staged_keys or (self._root / key).is_file()]
-        for parent in {(self._root / key).parent for key in keys}:
+    def _read_records(self, kind: str) -> dict[str, bytes | None]:
+        paths = self._directory.glob(f"records/*.{kind}")
+        records = (json.loads(path.read_bytes()) for path in paths)
+        return {key: hash and bytes.fromhex(hash) for key, hash in records}
+
+    def load_worker_changes(self) -> None:
+        """Call it after all of Dask's tasks have ended."""
+        if not self._is_exported:
+            return
+        keys, deleted_keys = list_keys(self._staged.root), self._read_records("deleted").keys()
+        # Zarr's temporary files, from a worker that was killed.
+        for key in [key for key in keys if key.endswith(".partial")]:
+            (self._staged.root / key).unlink()
+            keys.remove(key)
+        self._staged_keys = (self._staged_keys - deleted_keys) | keys
+        self._deleted_keys = (self._deleted_keys | deleted_keys) - keys
+        self._read_hashes = self._read_records("read") | self._read_hashes
+
+    def _select_store(self, key: str) -> Store | None:
+        if self._guard is None:
+            if (self._staged.root / key).is_file():
+                return self._staged
+            if self._get_record_path(key, "deleted").exists():
+                return None
+        return super()._select_store(key)
+
+    def _list_replaced_keys(self) -> set[str]:
+        """The keys and prefixes of which nothing earlier stays. One rename moves a new array."""
+        if not self._root.exists() or "" in self._cleared_prefixes:
+            return {""}
+        nodes = {key.rpartition("/")[0] for key in self._staged_keys if is_metadata(key)}
+        new_nodes = {path for path in nodes if not os.path.lexists(self._root / path)}
+        removed_keys = self._cleared_prefixes | self._deleted_keys
+        return new_nodes | {key for key in removed_keys if os.path.lexists(self._root / key)}
+
+    def _commit_directory(self, source: Path) -> _native.Guard:
+        keys = list_keys(source)
+        for key in self._staged_keys - keys:
+            raise HashfoldError(f"{self._staged.root / key} was deleted during the write")
+        replaced_keys = self._list_replaced_keys()
+        for parent in {(source / key).parent for key in replaced_keys}:
             parent.mkdir(parents=True, exist_ok=True)
-        sources = {
-            self._root / key: self._staged.root / key if key in self._staged_keys else None
-            for key in keys
+        parents = {key.rpartition("/")[0] for key in keys | replaced_keys}
+        metadata_keys = {
+            f"{prefix}/{name}".lstrip("/")
+            for prefix in {prefix for parent in parents for prefix in list_prefixes(parent)}
+            for name in METADATA_NAMES
+            if os.path.exists(f"{self._root}/{prefix}/{name}")
         }
-        if len(keys) > 1 and replace_files(self._root, sources):
-            return True
-        self._write_placeholders(keys)
-        return False
-
-    def _replace_entries(self) -> None:
-        prefixes = set(map(self._find_moved_key, self._cleared_prefixes - {""}))
-        deleted_keys = [key for key in self._deleted_keys if (self._root / key).exists()]
-        removed_keys = sorted([*self._list_cleared_keys(), *deleted_keys], key=rank_key)
-        # Computed first, so that the store is without its metadata only briefly.
-        moved_keys = sorted(set(map(self._find_moved_key, self._staged_keys)), key=rank_key)
-        if self._cleared_prefixes and "" not in self._cleared_prefixes:
-            self._remove_consolidated_metadata()
-        exchanged = set(self._exchange_directories(prefixes))
-        for key in reversed(removed_keys):
-            if not is_under(key, exchanged):
-                self._mover.remove_path(self._root / key, self._directory)
-        for key in moved_keys:
-            if not is_under(key, exchanged):
-                (self._root / key).parent.mkdir(parents=True, exist_ok=True)
-                self._mover.replace_path(self._staged.root / key, self._root / key, self._directory)
+        return _native.commit_outputs(
+            [(source, self._root)],
+            [source / key for key in replaced_keys],
+            [self._root / key for key in sorted(metadata_keys, key=rank_key, reverse=True)],
+        )
 
     def commit_changes(self) -> None:
-        for key in self._staged_keys:
-            if not (self._staged.root / key).is_file():
-                raise HashfoldError(f"{self._staged.root / key} was deleted during the write")
-        is_replacement = "" in self._cleared_prefixes
-        with defer_termination():
-            if not (
-                self._rename_new_store()
-                or (is_replacement and self._exchange_directories([""]))
-                or self._replace_files()
-            ):
-                self._replace_entries()
-            self._mover = Mover()
-        self.target = LocalStore(self._root)
-        if is_replacement:
-            self._remove_abandoned_directories()
-
-    def _remove_abandoned_directories(self) -> None:
-        """Those of killed writers of this store, which have entries but no lock."""
-        pattern = re.compile(re.escape(get_staging_prefix(self._root)) + r"\w{8}")
-        with contextlib.suppress(OSError):
-            for name in filter(pattern.fullmatch, os.listdir(self._root.parent)):
-                path = self._root.parent / name
-                with contextlib.suppress(OSError):
-                    if (path / "new").is_dir():
-                        with lock_directory(path, fcntl.LOCK_EX | fcntl.LOCK_NB):
-                            shutil.rmtree(path)
+        self._retired_entries = self._commit_directory(self._staged.root)
+        self.target = self._open_target()
 
     def _undo_changes(self) -> None:
-        self._mover.undo_changes()
+        """A commit that fails changes nothing."""
+
+    def remove_directory(self) -> None:
+        if self._retired_entries is not None:
+            self._retired_entries.close()
+        remove_staging_directory(self._staged.root, self._guard)
+
+    def publish_template(self, is_region: bool) -> None:
+        """Commits the changes so far, and keeps them in case that `_begin_writes` withdraws them.
+
+        Other regions may be written meanwhile. They rely on the metadata of this one, so it stays.
+        """
+        keys = self._list_replaced_keys() | self._staged_keys
+        paths = [
+            self._root / key
+            for key in keys
+            if not any(prefix in keys for prefix in list_prefixes(key) if prefix != key)
+            if not (is_region and is_metadata(key))
+        ]
+        earlier, source = EarlierOutput(self._root, paths), self._staged.root
+        copy, guard = _native.create_staging_directory(self._root)
+        with contextlib.closing(guard):
+            _native.link_tree(source, copy)
+            self._commit_directory(copy).close()
+        for key in [key for key in self._staged_keys if is_region and is_metadata(key)]:
+            (source / key).unlink()
+            self._staged_keys.remove(key)
+        source.rename(self._directory / "template")
+        source.mkdir()
+        earlier.record_template(paths if is_region else [self._root])
+        self._template = earlier, self._staged_keys, self._deleted_keys, self._cleared_prefixes
+        self._staged_keys, self._deleted_keys, self._cleared_prefixes = set(), set(), set()
+        self._has_template, self.target = True, self._open_target()
+
+    def _begin_writes(self) -> None:
+        if self._template is None:
+            return
+        (earlier, *changes), self._template = self._template, None
+        with self._acquire_lock():
+            if earlier.withdraw_template():
+                (self._directory / "template").replace(self._staged.root)
+                self._staged_keys, self._deleted_keys, self._cleared_prefixes = changes
+                self._has_template, self.target = False, self._open_target()
+
+    def _commit_deferred_writes(self) -> None:
+        self._check_directory()
+        self.load_worker_changes()
+        with self._acquire_lock():
+            self.merge_metadata()
+            self.check_fixed_arrays()
+            self.check_updated_chunks()
+            self._retired_entries = self._commit_directory(self._staged.root)
+        self.remove_directory()
+
+    def defer_commit(self, writes: Any) -> Any:
+        """After `publish_template`. Returns a `Delayed` that runs `writes` and commits them."""
+        task = CommitTask(self._commit_deferred_writes, self._directory, self._guard)
+        return defer_commit(writes, self._begin_writes, task)
+
+    def _check_writable(self) -> None:
+        super()._check_writable()
+        # Zarr would create the directory again.
+        if self._is_exported:
+            self._check_directory()
+
+    async def get(self, key: str, prototype: Any, byte_range: Any = None) -> Buffer | None:
+        value = await super().get(key, prototype, byte_range)
+        if self._guard is None and key in self._read_hashes:
+            self._check_directory()
+            self._write_record(key, "read", self._read_hashes[key])
+        return value
+
+    async def delete(self, key: str) -> None:
+        await super().delete(key)
+        if self._guard is None:
+            self._write_record(key, "deleted")

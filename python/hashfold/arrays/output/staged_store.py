@@ -1,7 +1,7 @@
 """Zarr stores that hold back a write's changes to another store until the whole write is ready.
 
 xarray empties a store, or resizes its arrays, before it has written a single chunk. Here it does so
-to a `StagedStore`, whose `commit_changes` publishes the chunks first and the metadata last.
+to a `StagedStore`, whose `commit_changes` publishes all of them.
 """
 
 import contextlib
@@ -20,9 +20,7 @@ from zarr.core.buffer import Buffer, default_buffer_prototype
 from zarr.core.sync import sync
 from zarr.storage import LocalStore
 
-from hashfold.arrays.output.transactions import (
-    TRANSACTION_PREFIX,
-)
+from hashfold.arrays.output.staging import INTERNAL_PREFIXES
 from hashfold.arrays.output.zarr_merging import (
     has_consolidated_metadata,
     merge_documents,
@@ -33,8 +31,6 @@ from hashfold.errors import ConcurrentWriteError, HashfoldError
 # In the order of publication. A reader finds a node by the later ones.
 METADATA_NAMES = (".zattrs", ".zarray", ".zgroup", "zarr.json", ".zmetadata")
 REQUEST_THREAD_COUNT = 16
-# A *placeholder* starts and ends with this, so that no codec decodes it, and no shard index either.
-PLACEHOLDER_MARK = b"<hashfold: the write of this chunk was interrupted; repeat it>"
 
 
 def list_prefixes(key: str) -> Iterator[str]:
@@ -78,20 +74,6 @@ def hash_buffer(value: Buffer | None) -> bytes | None:
     return None if value is None else hashlib.sha256(value.to_bytes()).digest()
 
 
-def is_placeholder(value: Buffer) -> bool:
-    return value[: len(PLACEHOLDER_MARK)].to_bytes() == PLACEHOLDER_MARK
-
-
-def unwrap_placeholder(key: str, value: Buffer | None) -> Buffer | None:
-    """The earlier chunk that a placeholder holds, or else `value`."""
-    if value is None or not is_placeholder(value):
-        return value
-    kind, _, contents = value.to_bytes()[len(PLACEHOLDER_MARK) :].partition(b":")
-    if kind == b"replaced":
-        raise HashfoldError(f"a write of all of chunk {key} was interrupted; repeat that first")
-    return None if kind == b"absent" else create_buffer(contents[: -len(PLACEHOLDER_MARK)])
-
-
 def apply_to_keys(function: Callable[[str], Any], keys: Iterable[str]) -> None:
     """Keys of equal rank run in parallel. No call is still running when this raises."""
     with ThreadPoolExecutor(REQUEST_THREAD_COUNT) as pool:
@@ -100,7 +82,7 @@ def apply_to_keys(function: Callable[[str], Any], keys: Iterable[str]) -> None:
 
 
 class StagedStore(Store):
-    """Reads as `target` would after the changes. `directory` holds them, and the backups."""
+    """Reads as `target` would after the changes. `directory` holds them."""
 
     supports_writes = supports_deletes = supports_listing = True
 
@@ -119,11 +101,6 @@ class StagedStore(Store):
         self._target_lock: contextlib.ExitStack | None = None
         # The existing arrays whose values this write replaces, not those that it appends to.
         self.overwritten_paths: set[str] = set()
-        # The *static* arrays, which an append rewrites because they lack its dimension.
-        self.static_paths: set[str] = set()
-        # Those whose values differ from the target's, and those not written by a region.
-        self.changed_static_paths: set[str] = set()
-        self.whole_static_paths: set[str] = set()
         # The existing arrays, as this write read them, that must not grow before its commit.
         self.fixed_arrays: dict[str, Any] = {}
 
@@ -147,11 +124,6 @@ class StagedStore(Store):
 
     async def get(self, key: str, prototype: Any, byte_range: Any = None) -> Buffer | None:
         store = self._select_store(key)
-        if store is self.target and is_under(key, self.whole_static_paths) and not is_metadata(key):
-            # xarray reads some dates and objects of an array that a repeated append replaces.
-            chunk = await store.get(key, prototype)
-            if chunk is not None and is_placeholder(chunk):
-                return None
         value = None if store is None else await store.get(key, prototype, byte_range)
         if store is not self.target or byte_range is not None:
             return value
@@ -159,7 +131,7 @@ class StagedStore(Store):
             self._base_documents.setdefault(key, None if value is None else value.to_bytes())
             return value
         self._read_hashes.setdefault(key, hash_buffer(value))
-        return unwrap_placeholder(key, value)
+        return value
 
     async def get_partial_values(self, prototype: Any, key_ranges: Any) -> list[Buffer | None]:
         return [await self.get(key, prototype, byte_range) for key, byte_range in key_ranges]
@@ -204,7 +176,7 @@ class StagedStore(Store):
             listed = [name async for name in self.target.list_dir(prefix)]
             names.update(name for name in listed if not self._is_hidden(start + name))
         for name in sorted(names):
-            if not name.startswith(TRANSACTION_PREFIX):
+            if not name.startswith(INTERNAL_PREFIXES):
                 yield name
 
     def _acquire_lock(self) -> contextlib.AbstractContextManager[None]:
@@ -222,13 +194,6 @@ class StagedStore(Store):
 
     def _list_updated_chunks(self) -> Set[str]:
         return self._read_hashes.keys() & (self._staged_keys | self._deleted_keys)
-
-    def has_shared_changes(self) -> bool:
-        """Whether another writer, even of another region or group, may change the same keys."""
-        names = (key.rpartition("/")[2] for key in self._staged_keys)
-        return bool(self._list_updated_chunks() or self.fixed_arrays) or any(
-            name in METADATA_NAMES for name in names
-        )
 
     def check_fixed_arrays(self) -> None:
         for path, array in self.fixed_arrays.items():
@@ -277,26 +242,6 @@ class StagedStore(Store):
                 with warnings.catch_warnings(action="ignore"):
                     zarr.consolidate_metadata(self, path, 3 if name == "zarr.json" else 2)
 
-    def _select_overwritten_keys(self, keys: Iterable[str], paths: Set[str]) -> Set[str]:
-        """The chunks under `paths` that need placeholders, which a single one does not.
-
-        Without an atomic commit, all of them become placeholders before the first gets its new
-        value. So an interrupted write never leaves earlier and new values beside each other.
-        """
-        chunk_keys = {key for key in keys if not is_metadata(key) and is_under(key, paths)}
-        return chunk_keys if len(chunk_keys) > 1 else set()
-
-    def _create_placeholder(self, key: str, earlier: Buffer | None) -> Buffer:
-        """It holds the `earlier` chunk, which may be the only copy of the write's own input."""
-        if key in self._read_hashes:
-            earlier = unwrap_placeholder(key, earlier)
-            contents = b"absent:" if earlier is None else b"earlier:" + earlier.to_bytes()
-        elif earlier is not None and is_placeholder(earlier):
-            return earlier
-        else:
-            contents = b"replaced:" + (b"" if earlier is None else earlier.to_bytes())
-        return create_buffer(PLACEHOLDER_MARK + contents + PLACEHOLDER_MARK)
-
     def commit_changes(self) -> None:
         raise NotImplementedError
 
@@ -311,8 +256,7 @@ class StagedStore(Store):
             self._undo_changes()
         except Exception as error:
             raise HashfoldError(
-                f"the write to {self} failed, and so did restoring its earlier contents: {error}; "
-                f"the replaced objects are in {self._directory}"
+                f"the write to {self} failed, and so did restoring its earlier contents: {error}"
             ) from error
         self.remove_directory()
 

@@ -119,14 +119,9 @@ def store_netcdf_variables(
 def store_zarr_variables(
     original: Original, store: Any, variables: Any, attributes: Any, *args: Any, **options: Any
 ) -> None:
-    if (writer := zarr_output.current_writer.get()) is not None and store._mode != "w":
+    if zarr_output.current_writer.get() is not None and store._mode != "w":
         appending.check_undecoded_times(store, variables)
         if store._append_dim is not None:
-            for name in appending.list_static_names(store, variables, attributes):
-                path = (store.zarr_group.store_path / str(name)).path
-                writer.store.static_paths.add(path)
-                if store._write_region is None:
-                    writer.store.whole_static_paths.add(path)
             appending.prepare_append(store, variables, attributes)
             variables = appending.omit_ignored_variables(store, variables)
         elif store._write_region is None:

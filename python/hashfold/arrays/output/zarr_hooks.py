@@ -1,20 +1,16 @@
 """Passes the arrays of xarray's Zarr writer to a `ZarrWriter`."""
 
-import contextlib
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Collection, Mapping
 from typing import Any
 
 import xarray as xr
-import zarr
 from xarray.backends.common import ArrayWriter
-from zarr.storage import StorePath
 
 from hashfold.arrays.output import appending, zarr_output
 from hashfold.arrays.output.value_hooks import update_stored_units
 from hashfold.arrays.results import (
     COMPUTATION_ATTRIBUTE,
 )
-from hashfold.arrays.storage import set_variable
 from hashfold.arrays.xarray_hooks import Original, install_hook, is_lazy
 
 
@@ -107,41 +103,3 @@ def add_array_write(
     zarr_writer = zarr_output.current_writer.get()
     if zarr_writer is None or not zarr_writer.add_write(source, target, region):
         original(writer, source, target, region)
-
-
-def write_staged_store(
-    write_store: Callable[..., Any],
-    target: Any,
-    storage_options: Any,
-    writes_all_chunks: bool,
-    holds_lock: bool,
-) -> Any:
-    """Without `holds_lock`, other writers may be excluded only from the commit."""
-    store, path = zarr_output.stage_store(target, storage_options)
-    writer = None
-    try:
-        if holds_lock:
-            store.lock_target()
-        writer = zarr_output.ZarrWriter(store, writes_all_chunks)
-        with set_variable(zarr_output.current_writer, writer):
-            result = write_store(
-                store=StorePath(store, path) if path else store, storage_options=None
-            )
-        writer.finish_writes()
-    except BaseException as error:
-        store.abort_changes()
-        # A deferred signal is raised after the commit, when the earlier attributes are outdated.
-        if writer is not None and isinstance(error, Exception):
-            # An empty attribute claims nothing, so the write's own error is the one to report.
-            with contextlib.suppress(Exception):
-                writer.restore_attributes()
-        raise
-    finally:
-        store.unlock_target()
-    store.remove_directory()
-    group = result.zarr_group
-    result.zarr_group = zarr.Group(
-        zarr.AsyncGroup(group.metadata, StorePath(store.target, group.path))
-    )
-    result._cache_members = False
-    return result

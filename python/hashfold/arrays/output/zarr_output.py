@@ -5,7 +5,6 @@ to a `ZarrWriter`, which downloads a batch of tiles at a time. No reader sees an
 `StagedStore` commits.
 """
 
-import itertools
 import json
 from collections.abc import Mapping
 from contextvars import ContextVar
@@ -13,11 +12,10 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 import numpy as np
-import zarr
 from xarray.backends.zarr import _get_mappers
 from xarray.core.utils import is_remote_uri
 from zarr.abc.store import Store
-from zarr.core.buffer import Buffer, default_buffer_prototype
+from zarr.core.buffer import default_buffer_prototype
 from zarr.core.sync import collect_aiterator, sync
 from zarr.storage import FsspecStore, LocalStore, StorePath
 from zarr.storage._common import make_store_path
@@ -32,7 +30,6 @@ from hashfold.arrays.output.staged_memory_store import StagedMemoryStore
 from hashfold.arrays.output.staged_store import (
     StagedStore,
     is_manifest,
-    read_bytes,
     read_value,
 )
 from hashfold.arrays.planner import Plan, Tile, get_tile_slices
@@ -50,14 +47,6 @@ class Write(NamedTuple):
     target: Any
     # The index in `target` of the expression's first element.
     start: list[int]
-
-
-class Backup(NamedTuple):
-    """The earlier value of a metadata object, and the JSON document that replaces it."""
-
-    key: str
-    value: Buffer
-    replacement: Any
 
 
 def write_json(path: StorePath, value: Any) -> None:
@@ -100,20 +89,11 @@ def remove_manifests(target: Any) -> None:
         sync((target.store_path / name).delete())
 
 
-def set_computation(
-    store: Store, path: str, zarr_format: int, hash: str, backups: list[Backup] | None = None
-) -> None:
-    set_attribute(store, path, zarr_format, COMPUTATION_ATTRIBUTE, hash, backups)
+def set_computation(store: Store, path: str, zarr_format: int, hash: str) -> None:
+    set_attribute(store, path, zarr_format, COMPUTATION_ATTRIBUTE, hash)
 
 
-def set_attribute(
-    store: Store,
-    path: str,
-    zarr_format: int,
-    attribute: str,
-    value: str,
-    backups: list[Backup] | None = None,
-) -> None:
+def set_attribute(store: Store, path: str, zarr_format: int, attribute: str, value: str) -> None:
     """Sets `attribute` of the array `path`, also in the consolidated metadata.
 
     Zarr would save all the metadata that it has read earlier, and so undo an append.
@@ -130,8 +110,6 @@ def set_attribute(
             attributes = (attributes or {}).get(key)
         if attributes is not None and attributes.get(attribute, "") != value:
             attributes[attribute] = value
-            if backups is not None and stored is not None:
-                backups.append(Backup(name, stored, document))
             write_json(StorePath(store, name), document)
 
 
@@ -173,36 +151,25 @@ def locate_tile(root: Tiled, tile: Tile, start: list[int]) -> tuple[slice, ...]:
     return tuple(slice(key.start + at, key.stop + at) for key, at in keys)
 
 
-def has_equal_values(staged: Any, store: Store) -> bool:
-    """Compares `staged` with its earlier version in `store`. Equal chunks may differ in bytes."""
-    earlier = zarr.Array(zarr.AsyncArray(staged.metadata, StorePath(store, staged.path)))
-    boundaries = blocks.group_chunks(staged.shape, staged.shards or staged.chunks)
-    for ranges in itertools.product(*map(itertools.pairwise, boundaries)):
-        key = tuple(slice(int(start), int(stop)) for start, stop in ranges)
-        try:
-            values, new_values = np.asarray(earlier[key]), staged[key]
-        except Exception:
-            # Each codec raises its own error type for a placeholder.
-            return False
-        if not np.array_equal(values, new_values, equal_nan=values.dtype.kind in "fcmM"):
-            return False
-    return True
-
-
-def stage_store(store: Any, storage_options: Mapping[str, Any] | None) -> tuple[StagedStore, str]:
+def open_target(store: Any, storage_options: Mapping[str, Any] | None) -> tuple[Path | Store, str]:
     """The arguments are those of `to_zarr`. Also returns the path in the store that they name."""
     store = _get_mappers(storage_options=storage_options, store=store)[1]
     if isinstance(store, str) and not is_remote_uri(store) and storage_options is None:
-        return StagedDirectory(Path(store)), ""
+        return Path(store), ""
     options = None if storage_options is None else dict(storage_options)
     location = sync(make_store_path(store, storage_options=options))
     location.store._check_writable()
     if type(location.store) is LocalStore:
-        return StagedDirectory(location.store.root), location.path
+        return location.store.root, location.path
     if isinstance(location.store, FsspecStore) and location.store.fs.protocol == ("file", "local"):
-        return StagedDirectory(Path(location.store.path)), location.path
+        return Path(location.store.path), location.path
     sync(location.store._ensure_open())
-    return StagedMemoryStore(location.store), location.path
+    return location.store, location.path
+
+
+def stage_store(store: Any, storage_options: Mapping[str, Any] | None) -> tuple[StagedStore, str]:
+    target, path = open_target(store, storage_options)
+    return StagedDirectory(target) if isinstance(target, Path) else StagedMemoryStore(target), path
 
 
 class ZarrWriter:
@@ -214,11 +181,11 @@ class ZarrWriter:
         has_files = isinstance(store, StagedDirectory) or isinstance(store.target, FsspecStore)
         self._records_regions = records_regions and has_files
         self._writes: list[Write] = []
-        self._static_arrays: list[Any] = []
         self.writes_region = False
-        # The last arguments of the `set_computation` calls that bypass the staging.
+        # The last arguments of the `set_computation` calls that wait for the lock.
         self.attribute_changes: list[tuple[str, int, str]] = []
-        self._backups: list[Backup] = []
+        # Whether Dask writes some chunks later. See `deferred_writes`.
+        self.writes_template = False
 
     def choose_encoding(self, zarr_format: int) -> dict[str, Any]:
         """The defaults of a new lazy array."""
@@ -228,8 +195,6 @@ class ZarrWriter:
         """Returns whether `finish_writes` will write `source`."""
         keys = zip(region or (), target.shape, strict=True)
         start = [key.indices(length)[0] for key, length in keys]
-        if target.path in self.store.static_paths and source.size > 0:
-            self._static_arrays.append(target)
         axes = zip(start, source.shape, target.shape, target.shards or target.chunks, strict=True)
         # Zarr pads a last chunk without reading it, which would erase a concurrent append.
         if target.path in self.store.overwritten_paths and any(
@@ -248,28 +213,18 @@ class ZarrWriter:
         """Runs the job that encodes the chunks, writes them, and commits the store's changes."""
         if self._writes:
             self._write_tiles(get_default_client())
-        if isinstance(self.store, StagedDirectory) or self.store.has_shared_changes():
-            self.store.lock_target()
+        if isinstance(self.store, StagedDirectory):
+            self.store.load_worker_changes()
+        self.store.lock_target()
         self.store.merge_metadata()
         self.store.check_fixed_arrays()
         self.store.check_updated_chunks()
-        self.store.changed_static_paths.update(
-            item.path
-            for item in self._static_arrays
-            if not has_equal_values(item, self.store.target)
-        )
-        for path, zarr_format, _ in self.attribute_changes:
-            set_computation(self.store.target, path, zarr_format, "", self._backups)
-        self.store.commit_changes()
-        self._backups.clear()
-        for change in self.attribute_changes:
-            set_computation(self.store.target, *change)
-
-    def restore_attributes(self) -> None:
-        """After the store's changes were undone. Another writer's newer metadata stays."""
-        for key, value, replacement in reversed(self._backups):
-            if read_bytes(self.store.target, key) == json.dumps(replacement).encode():
-                sync(self.store.target.set(key, value))
+        for path, zarr_format, hash in self.attribute_changes:
+            set_computation(self.store, path, zarr_format, "" if self.writes_template else hash)
+        if isinstance(self.store, StagedDirectory) and self.writes_template:
+            self.store.publish_template(self.writes_region)
+        else:
+            self.store.commit_changes()
 
     def _write_tiles(self, client: Client) -> None:
         roots = list(map(plan_client_tiles, self._writes))

@@ -1,0 +1,174 @@
+//! Replaces several entries in one atomic step, without touching the entries beside them.
+//!
+//! The journal's link `current` points to `old`. Each target first becomes a link to
+//! `current/INDEX`, which changes no contents. One rename points `current` to `new`, and the links
+//! then become ordinary entries again. A link without a target stands for an absent entry.
+
+use super::file_system::{
+    create_symlink, exchange_entries, find_metadata, get_parent, get_relative_path, link_tree,
+    rename_entry, sync_parents, sync_paths,
+};
+use super::journal::{Journal, NEW, OLD, SPARE};
+use super::plan::{Change, Plan};
+use super::{Result, RetiredEntries, WithPath};
+use rayon::prelude::*;
+use std::fs;
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+pub const CURRENT: &str = "current";
+/// Of the prepared replacements of `current`.
+pub const LINK_SUFFIX: &str = ".link";
+
+/// Each file system has its own journal, and so its own atomic step.
+pub fn apply_plan(plan: &Plan, retired: &mut RetiredEntries) -> Result<()> {
+    let groups = plan.group_by_mount()?;
+    let mut journals = Vec::new();
+    let mut result = groups.iter().try_for_each(|(parent, changes)| {
+        let targets = changes.iter().map(|change| change.target.clone()).collect();
+        journals.push(Journal::create(parent, &plan.roots[0], targets)?);
+        create_links(&journals[journals.len() - 1], changes, plan.can_exchange)
+    });
+    result = result.and_then(|()| journals.iter().try_for_each(|item| switch_version(item, NEW)));
+    for (journal, (_, changes)) in journals.into_iter().zip(&groups) {
+        let settled = match result {
+            Ok(()) => changes.iter().enumerate().try_for_each(|(index, change)| {
+                change.keep_added_entries(&journal.get_entry(OLD, index))
+            }),
+            Err(_) => switch_version(&journal, OLD),
+        };
+        // After an error here, the links still give the right version. The next write removes them.
+        if let Ok(has_exchange) = settled.and_then(|()| remove_links(&journal)) {
+            retired.journals.push(journal);
+            let is_replaced_directory =
+                |change: &&Change| change.earlier_type.is_some_and(|kind| kind.is_dir());
+            retired.needs_grace_period |=
+                !has_exchange || changes.iter().any(is_replaced_directory);
+        }
+    }
+    result
+}
+
+fn get_link_target(journal: &Journal, index: usize) -> PathBuf {
+    get_relative_path(get_parent(&journal.targets[index]), &journal.get_entry(CURRENT, index))
+}
+
+fn get_version_link(journal: &Journal, version: &str) -> PathBuf {
+    journal.get_directory().join(format!("{version}{LINK_SUFFIX}"))
+}
+
+fn create_links(journal: &Journal, changes: &[&Change], can_exchange: bool) -> Result<()> {
+    let current = journal.get_directory().join(CURRENT);
+    create_symlink(Path::new(OLD), &current)?;
+    journal.grant_access()?;
+    for version in [OLD, NEW] {
+        create_symlink(Path::new(version), &get_version_link(journal, version))?;
+    }
+    if can_exchange && changes.iter().any(|change| change.has_directory) {
+        // These links are equal. A file system without an exchange must refuse it before the switch.
+        exchange_entries(&get_version_link(journal, OLD), &current)?;
+    }
+    let save_versions = |(index, change): (usize, &&Change)| {
+        let mut new_paths = Vec::new();
+        if change.earlier_type.is_some_and(|earlier| !earlier.is_dir()) {
+            new_paths = link_tree(&change.target, &journal.get_entry(OLD, index))?;
+        }
+        if let Some(source) = &change.source {
+            new_paths.extend(link_tree(source, &journal.get_entry(NEW, index))?);
+        }
+        Ok(new_paths)
+    };
+    let new_paths: Vec<_> =
+        changes.par_iter().enumerate().map(save_versions).collect::<Result<_>>()?;
+    sync_paths(&[new_paths.concat(), journal.list_own_paths()].concat())?;
+    changes.par_iter().enumerate().try_for_each(
+        |(index, Change { target, earlier_type, .. })| {
+            let link_target = get_link_target(journal, index);
+            let [old, spare] = [OLD, SPARE].map(|version| journal.get_entry(version, index));
+            match earlier_type {
+                None => create_symlink(&link_target, target),
+                Some(earlier) if earlier.is_dir() && can_exchange => {
+                    create_symlink(&link_target, &old)?;
+                    exchange_entries(&old, target)
+                }
+                Some(earlier) => {
+                    create_symlink(&link_target, &spare)?;
+                    if earlier.is_dir() {
+                        rename_entry(target, &old)?;
+                    }
+                    rename_entry(&spare, target)
+                }
+            }
+        },
+    )?;
+    sync_parents(journal.targets.iter().chain([&journal.get_entry(OLD, 0)]))
+}
+
+fn switch_version(journal: &Journal, version: &str) -> Result<()> {
+    let current = journal.get_directory().join(CURRENT);
+    if version == OLD && !fs::read_link(&current).is_ok_and(|name| name == Path::new(NEW)) {
+        return Ok(());
+    }
+    rename_entry(&get_version_link(journal, version), &current)?;
+    sync_parents([&current])
+}
+
+fn is_linked(journal: &Journal, index: usize) -> Result<bool> {
+    let (target, expected) = (&journal.targets[index], get_link_target(journal, index));
+    match fs::read_link(target) {
+        Ok(actual) => Ok(actual == expected),
+        Err(error) => match error.kind() {
+            // Without an exchange, the link is in `spare` while a directory takes or leaves its path.
+            ErrorKind::NotFound => Ok(journal.get_entry(CURRENT, index).is_dir()
+                && fs::read_link(journal.get_entry(SPARE, index)).ok() == Some(expected)),
+            ErrorKind::InvalidInput | ErrorKind::NotADirectory => Ok(false),
+            _ => Err(error).with_path(target),
+        },
+    }
+}
+
+/// Changes no target's contents, and can be repeated after a crash. Returns `false` if the file
+/// system refused an exchange, as those do that other machines share.
+pub fn remove_links(journal: &Journal) -> Result<bool> {
+    // If the journal's writer still runs, because locks do not work here, it can no longer switch.
+    for version in [OLD, NEW] {
+        _ = fs::remove_file(get_version_link(journal, version));
+    }
+    let select_index =
+        |index| is_linked(journal, index).map(|is_linked| is_linked.then_some(index));
+    let indexes = (0..journal.targets.len()).into_par_iter();
+    let indexes: Vec<_> =
+        indexes.filter_map(|index| select_index(index).transpose()).collect::<Result<_>>()?;
+    // `current/INDEX` stays, since a reader may be following the link.
+    let attempt: u32 = rand::random();
+    let get_duplicate = |index| journal.get_entry(SPARE, index).with_extension(attempt.to_string());
+    let duplicate_entry = |&index: &usize| {
+        let entry = journal.get_entry(CURRENT, index);
+        find_metadata(&entry)?.map(|_| link_tree(&entry, &get_duplicate(index))).transpose()
+    };
+    let duplicates: Vec<_> = indexes.par_iter().map(duplicate_entry).collect::<Result<_>>()?;
+    sync_paths(&duplicates.iter().flatten().flatten().cloned().collect::<Vec<_>>())?;
+    let has_exchange = AtomicBool::new(true);
+    indexes.par_iter().zip(&duplicates).try_for_each(|(&index, new_paths)| {
+        let (target, spare) = (&journal.targets[index], journal.get_entry(SPARE, index));
+        if new_paths.is_none() {
+            return rename_entry(target, &spare);
+        }
+        // An exchange also keeps the link's inode, which ext4 would clear under a reader.
+        let duplicate = get_duplicate(index);
+        match exchange_entries(&duplicate, target) {
+            Err(error) if error.is_unsupported() || !target.is_symlink() => {
+                has_exchange.store(false, Relaxed);
+                if !(duplicate.is_dir() && target.is_symlink()) {
+                    return rename_entry(&duplicate, target);
+                }
+                rename_entry(target, &spare)?;
+                rename_entry(&duplicate, target).inspect_err(|_| _ = rename_entry(&spare, target))
+            }
+            result => result,
+        }
+    })?;
+    sync_parents(indexes.iter().map(|&index| &journal.targets[index]))?;
+    Ok(has_exchange.into_inner())
+}

@@ -1,0 +1,158 @@
+//! The one routine that publishes local outputs, for the command line and for Python.
+//!
+//! A writer builds its files in a [`StagingDirectory`]. [`Commit::publish`] syncs them, makes them
+//! visible in one atomic step, and syncs that step. See `journal/local-commits.md`.
+
+mod file_system;
+mod journal;
+mod link_switch;
+mod locks;
+mod permissions;
+mod plan;
+mod readers;
+mod sequential;
+mod signals;
+mod staging;
+#[cfg(test)]
+mod tests;
+
+pub use journal::{is_absent_entry, resolve_output};
+pub use locks::OutputLock;
+pub use readers::RetiredEntries;
+pub use staging::{StagingDirectory, is_internal_entry};
+
+use file_system::{exchange_entries, list_tree, rename_entry, run_in_pool, sync_paths};
+use hashfold_model::Map;
+use plan::{Change, Plan};
+use rustix::io::Errno;
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+#[derive(Debug, thiserror::Error)]
+#[error("{}: {cause}", path.display())]
+pub struct CommitError {
+    pub path: PathBuf,
+    pub cause: io::Error,
+}
+
+type Result<T> = std::result::Result<T, CommitError>;
+
+trait WithPath<T> {
+    fn with_path(self, path: &Path) -> Result<T>;
+}
+
+impl<T, E: Into<io::Error>> WithPath<T> for std::result::Result<T, E> {
+    fn with_path(self, path: &Path) -> Result<T> {
+        self.map_err(|cause| CommitError { path: path.into(), cause: cause.into() })
+    }
+}
+
+impl CommitError {
+    /// Whether the file system refuses this kind of operation here, so that another may work.
+    fn is_unsupported(&self) -> bool {
+        use Errno as E;
+        matches!(
+            E::from_io_error(&self.cause),
+            Some(E::ACCESS | E::BUSY | E::INVAL | E::NOSYS | E::OPNOTSUPP | E::PERM | E::XDEV)
+        )
+    }
+}
+
+/// What happens to the entries of a target directory that its staged directory lacks.
+#[derive(Clone, Copy, PartialEq)]
+pub enum MergePolicy {
+    /// They stay, and other programs may be adding more, so no directory is replaced.
+    Share,
+    /// They stay.
+    Keep,
+    /// They fail the commit.
+    Refuse,
+    /// They are removed. So is the target itself, if nothing is staged for it.
+    Remove,
+}
+
+/// In the order of preference. A method that the file system refuses has changed nothing.
+#[derive(Clone, Copy, PartialEq)]
+enum Method {
+    /// Replaces whole directories by `RENAME_EXCHANGE`. Several entries need a link switch too.
+    Exchange,
+    /// A link switch of single files, as on NFS.
+    FileLinks,
+    /// One rename after another, as on exFAT.
+    Sequential,
+}
+
+#[derive(Default)]
+pub struct Commit {
+    /// Each staged file or directory, with its target.
+    pub outputs: Vec<(PathBuf, PathBuf)>,
+    /// By staged path. A path inherits its parent's policy, and the default is `Share`.
+    pub policies: Map<PathBuf, MergePolicy>,
+    /// The targets' files without which no reader opens them, outermost first. They are absent
+    /// during a commit that has no atomic step.
+    pub metadata_paths: Vec<PathBuf>,
+}
+
+impl Commit {
+    /// After success, the new outputs are durable. After an error or a crash, the targets have
+    /// all of their earlier contents or all of the new ones.
+    pub fn publish(&self) -> Result<RetiredEntries> {
+        run_in_pool(|| {
+            for method in [Method::Exchange, Method::FileLinks] {
+                match self.publish_by(method) {
+                    Err(error) if error.is_unsupported() => {}
+                    result => return result,
+                }
+            }
+            self.publish_by(Method::Sequential)
+        })
+    }
+
+    fn publish_by(&self, method: Method) -> Result<RetiredEntries> {
+        let plan = Plan::create(self, method == Method::Exchange)?;
+        let sources = self.outputs.iter().map(|(source, _)| &**source);
+        let trees = sources.filter(|source| source.exists()).map(list_tree);
+        sync_paths(&trees.collect::<Result<Vec<_>>>()?.concat())?;
+        let mut retired = RetiredEntries::default();
+        let result = plan.create_directories().and_then(|()| match (method, &plan.changes[..]) {
+            (_, []) => Ok(()),
+            (Method::Exchange, [change @ Change { source: Some(source), .. }]) => {
+                replace_single_entry(source, change, &mut retired)
+            }
+            (Method::Sequential, _) => signals::defer_signals(|| {
+                sequential::apply_plan(&plan, &self.metadata_paths, &mut retired)
+            }),
+            _ => signals::defer_signals(|| link_switch::apply_plan(&plan, &mut retired)),
+        });
+        // This fails for a directory that another writer has begun to use.
+        let remove_directory = |path| _ = fs::remove_dir(path);
+        match result {
+            Ok(()) => plan.removed_directories.iter().rev().for_each(remove_directory),
+            Err(_) => plan.created_directories.iter().rev().for_each(remove_directory),
+        }
+        result.map(|()| retired)
+    }
+}
+
+/// A failed sync undoes the change, since a caller may repeat a write that returned an error.
+fn replace_single_entry(
+    source: &Path,
+    change: &Change,
+    retired: &mut RetiredEntries,
+) -> Result<()> {
+    let target = &change.target;
+    let sync_change = || file_system::sync_parents([target]);
+    if change.earlier_type.is_none() {
+        rename_entry(source, target)?;
+        return sync_change().inspect_err(|_| _ = rename_entry(target, source));
+    }
+    match exchange_entries(source, target) {
+        Err(error) if error.is_unsupported() && !change.has_directory => {
+            return rename_entry(source, target).and_then(|()| sync_change());
+        }
+        result => result?,
+    }
+    retired.needs_grace_period = change.has_directory;
+    sync_change().inspect_err(|_| _ = exchange_entries(source, target))?;
+    change.keep_added_entries(source)
+}

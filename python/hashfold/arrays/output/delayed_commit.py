@@ -1,0 +1,37 @@
+"""The `Delayed` that a write with `compute=False` returns."""
+
+import uuid
+from collections.abc import Callable
+from typing import Any, Self
+
+from dask.delayed import Delayed, delayed
+
+
+class DelayedCommit(Delayed):
+    """Dask asks a collection for its finalizer before any task runs.
+
+    A first task could not do that, since the tasks of the user's arrays would not depend on it.
+    """
+
+    __slots__ = ("_begin_writes",)
+
+    @classmethod
+    def create_graph(
+        cls, writes: Any, begin_writes: Callable[[], None], task: Callable[[Any], None]
+    ) -> Self:
+        name = f"commit-output-{uuid.uuid4().hex}"
+        last = delayed(task, name=f"{name}-task")(writes, dask_key_name=name)
+        result = cls(last.key, last.dask)
+        object.__setattr__(result, "_begin_writes", begin_writes)
+        return result
+
+    def __dask_postcompute__(self) -> Any:
+        self._begin_writes()
+        return super().__dask_postcompute__()  # type: ignore[no-untyped-call]
+
+    def __dask_postpersist__(self) -> Any:
+        self._begin_writes()
+        return super().__dask_postpersist__()  # type: ignore[no-untyped-call]
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return Delayed, (self.key, self.dask)

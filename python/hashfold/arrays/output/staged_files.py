@@ -1,0 +1,179 @@
+"""Builds local NetCDF files beside their destinations, so that a failed write changes nothing."""
+
+import contextlib
+import errno
+import fcntl
+import os
+import shutil
+import weakref
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from pathlib import Path
+from typing import Any
+
+from hashfold import _native
+from hashfold.arrays.output import deferred_writes
+from hashfold.arrays.output.open_files import keep_inode, must_keep_inode
+from hashfold.arrays.output.staging import lock_output, remove_staging_directory
+from hashfold.errors import HashfoldError
+
+# Each lock takes two file descriptors.
+MAX_LOCKED_FILE_COUNT = 64
+
+Identity = tuple[int, int, int] | None
+
+
+def read_file_identity(path: Path) -> Identity:
+    try:
+        status = path.stat()
+    except FileNotFoundError:
+        return None
+    return status.st_ino, status.st_size, status.st_mtime_ns
+
+
+@contextlib.contextmanager
+def exclude_writers(path: Path, keeps_contents: bool) -> Iterator[None]:
+    """Waits for this package's writers. HDF5's are refused, or refuse this one, by their lock."""
+    with lock_output(path), contextlib.ExitStack() as stack:
+        if must_keep_inode(path):
+            stack.enter_context(keep_inode(path))
+        if keeps_contents and path.exists():
+            try:
+                fcntl.flock(stack.enter_context(path.open("rb")), fcntl.LOCK_SH | fcntl.LOCK_NB)
+            except BlockingIOError:
+                raise BlockingIOError(errno.EAGAIN, "it is open for writing", str(path)) from None
+            except OSError:
+                # The file system has no locks.
+                pass
+        yield
+
+
+def resolve_output(path: Path, keeps_contents: bool) -> Path:
+    """Also completes an earlier deferred write whose variables this one keeps."""
+    path = _native.resolve_output(path)
+    if not path.parent.is_dir():
+        raise FileNotFoundError(errno.ENOENT, os.strerror(errno.ENOENT), str(path.parent))
+    if not os.access(path if path.exists() else path.parent, os.W_OK):
+        raise PermissionError(errno.EACCES, os.strerror(errno.EACCES), str(path))
+    if keeps_contents:
+        finish_deferred_write(path)
+    return path
+
+
+def copy_earlier_file(path: Path, staged_path: Path) -> Identity:
+    if identity := read_file_identity(path):
+        shutil.copyfile(path, staged_path)
+    return identity
+
+
+def commit_files(staged_paths: Mapping[Path, Path], identities: Mapping[Path, Identity]) -> None:
+    for path, identity in identities.items():
+        if read_file_identity(path) != identity:
+            raise HashfoldError(f"another writer changed {path} during this write; repeat it")
+    outputs = [(staged_path, path) for path, staged_path in staged_paths.items()]
+    _native.commit_outputs(outputs, [], []).close()
+
+
+@contextlib.contextmanager
+def stage_files(paths: Sequence[Path], keeps_contents: bool) -> Iterator[list[Path]]:
+    """Yields a temporary path for each of `paths`. Those replace `paths` if the block succeeds."""
+    paths = [resolve_output(path, keeps_contents) for path in paths]
+    with contextlib.ExitStack() as stack:
+        for path in sorted(set(paths))[:MAX_LOCKED_FILE_COUNT]:
+            stack.enter_context(exclude_writers(path, keeps_contents))
+        # Each takes a file descriptor, so directories whose new files are alike share one.
+        directories: dict[tuple[int, ...], Path] = {}
+        staged_paths, identities = {}, {}
+        for index, path in enumerate(dict.fromkeys(paths)):
+            parent = path.parent.stat()
+            if (key := (parent.st_dev, parent.st_gid, parent.st_mode)) not in directories:
+                directories[key], guard = _native.create_staging_directory(path)
+                stack.callback(guard.close)
+            staged_paths[path] = directories[key] / str(index) / path.name
+            staged_paths[path].parent.mkdir(parents=True)
+            if keeps_contents:
+                identities[path] = copy_earlier_file(path, staged_paths[path])
+        yield [staged_paths[path] for path in paths]
+        commit_files(staged_paths, identities)
+
+
+class DeferredFile:
+    """A file that Dask's tasks fill at `staged_path`. See `deferred_writes`."""
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self.staged_path, self.guard = _native.create_staging_directory(path)
+        self._earlier: deferred_writes.EarlierOutput | None = None
+        self._identity: Identity = None
+        self.writes: Any = None
+
+    def __getstate__(self) -> dict[str, Any]:
+        return self.__dict__ | {"guard": None, "_earlier": None, "writes": None}
+
+    def _commit_copy(self, identities: Mapping[Path, Identity]) -> None:
+        copy = self.staged_path.with_name("copy")
+        shutil.copyfile(self.staged_path, copy)
+        commit_files({self._path: copy}, identities)
+        copy.unlink(missing_ok=True)
+
+    def publish_template(self, write_file: Callable[[Path], Any], keeps_contents: bool) -> None:
+        path = self._path
+        keeps_inode = must_keep_inode(path)
+        with exclude_writers(path, keeps_contents):
+            identities = {path: copy_earlier_file(path, self.staged_path)} if keeps_contents else {}
+            self.writes = write_file(self.staged_path)
+            # A file that is overwritten in place has no earlier inode to return to.
+            self._earlier = None if keeps_inode else deferred_writes.EarlierOutput(path, [path])
+            self._commit_copy(identities)
+            if self._earlier is not None:
+                self._earlier.record_template([path])
+        self._identity = read_file_identity(path)
+
+    def begin_writes(self) -> None:
+        if _deferred_files.get(self._path) is self:
+            del _deferred_files[self._path]
+        earlier, self._earlier = self._earlier, None
+        if earlier is not None:
+            with lock_output(self._path):
+                if earlier.withdraw_template():
+                    self._identity = read_file_identity(self._path)
+
+    def finish_early(self) -> None:
+        """The staged file stays for the user's graph, which then has nothing left to commit."""
+        if self.staged_path.exists() and read_file_identity(self._path) == self._identity:
+            self.begin_writes()
+            self.writes.compute()
+            with exclude_writers(self._path, keeps_contents=False):
+                self._commit_copy({self._path: self._identity})
+            self.staged_path.with_name("committed").touch()
+
+    def commit_output(self) -> None:
+        if not self.staged_path.exists():
+            raise deferred_writes.create_missing_directory_error(self.staged_path.parent)
+        if not self.staged_path.with_name("committed").exists():
+            with exclude_writers(self._path, keeps_contents=False):
+                commit_files({self._path: self.staged_path}, {self._path: self._identity})
+        remove_staging_directory(self.staged_path, self.guard)
+
+
+# Those whose graphs have not been computed.
+_deferred_files: weakref.WeakValueDictionary[Path, DeferredFile] = weakref.WeakValueDictionary()
+
+
+def finish_deferred_write(path: Path) -> None:
+    """Two staged versions of one file cannot be merged, so an append computes the earlier one."""
+    if file := _deferred_files.pop(path.resolve(), None):
+        file.finish_early()
+
+
+def defer_file(path: Path, keeps_contents: bool, write_file: Callable[[Path], Any]) -> Any:
+    """`write_file` returns xarray's `Delayed`, and this function the one that also commits."""
+    path = resolve_output(path, keeps_contents)
+    file = DeferredFile(path)
+    try:
+        file.publish_template(write_file, keeps_contents)
+    except BaseException:
+        file.guard.close()
+        raise
+    _deferred_files[path] = file
+    task = deferred_writes.CommitTask(file.commit_output, file.staged_path.parent, file.guard)
+    return deferred_writes.defer_commit(file.writes, file.begin_writes, task)

@@ -1,0 +1,158 @@
+"""A write with Dask variables is committed whole, whenever and wherever their tasks run."""
+
+import gc
+import subprocess
+import sys
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import dask
+import distributed
+import hashfold
+import numpy as np
+import pytest
+import test_output
+import xarray as xr
+from test_output import CHUNK_ENCODING, SERIES, load_store, read_files
+
+pytestmark = [pytest.mark.usefixtures("cluster"), pytest.mark.filterwarnings("ignore")]
+
+lazy = test_output.lazy
+# The method, its options, and the steps of the earlier output and of the write.
+WRITES: dict[str, tuple[str, dict[str, Any], slice, slice]] = {
+    "file": ("to_netcdf", {}, slice(6), slice(6)),
+    "file update": ("to_netcdf", {"mode": "a"}, slice(6), slice(6)),
+    "store": ("to_zarr", {"mode": "w"}, slice(6), slice(6)),
+    "arrays": ("to_zarr", {"mode": "r+"}, slice(6), slice(6)),
+    "group": ("to_zarr", {"mode": "w", "group": "night"}, slice(6), slice(6)),
+    "append": ("to_zarr", {"append_dim": "time"}, slice(4), slice(4, 6)),
+    "region": ("to_zarr", {"region": "auto"}, slice(6), slice(2, 6)),
+}
+
+
+@pytest.fixture(scope="module")
+def dask_cluster() -> Iterator[Any]:
+    options: Any = {"dashboard_address": "127.0.0.1:0", "host": "127.0.0.1"}
+    # With several threads, xarray's NetCDF lock is sometimes held until its lease expires.
+    with distributed.LocalCluster(n_workers=2, threads_per_worker=1, **options) as workers:
+        yield workers
+
+
+@pytest.fixture
+def dask_client(dask_cluster: Any) -> Iterator[Any]:
+    with distributed.Client(dask_cluster) as client:
+        yield client
+
+
+@pytest.fixture(
+    params=["threads", pytest.param("distributed", marks=pytest.mark.xdist_group("distributed"))]
+)
+def scheduler(request: pytest.FixtureRequest) -> None:
+    if request.param == "distributed":
+        request.getfixturevalue("dask_client")
+
+
+def create_mixed_dataset(lazy: xr.Dataset, steps: slice = slice(6)) -> xr.Dataset:
+    return (lazy + 1).assign(pr=SERIES.pr.chunk(time=2) + 1).isel(time=steps)
+
+
+def replace_blocks(dataset: xr.Dataset, function: Any) -> xr.Dataset:
+    data = dataset.pr.data.map_blocks(function, meta=np.zeros((0, 0)))
+    return dataset.assign(pr=dataset.pr.copy(data=data))
+
+
+@pytest.mark.usefixtures("scheduler")
+@pytest.mark.parametrize("compute", [False, True])
+@pytest.mark.parametrize("name", WRITES)
+def test_failed_task_keeps_earlier_output(
+    lazy: xr.Dataset, tmp_path: Path, name: str, compute: bool
+) -> None:
+    method, options, earlier_steps, steps = WRITES[name]
+    path, group, is_store = tmp_path / "output", options.get("group"), method == "to_zarr"
+
+    def write_dataset(dataset: xr.Dataset) -> None:
+        result = getattr(dataset, method)(path, compute=compute, **options)
+        if not compute:
+            result.compute()
+
+    earlier = lazy.isel(time=earlier_steps)
+    getattr(earlier, method)(path, group=group, encoding=CHUNK_ENCODING if is_store else None)
+    files, mixed = read_files(path), create_mixed_dataset(lazy, steps)
+    with pytest.raises(ZeroDivisionError):
+        write_dataset(replace_blocks(mixed, lambda _: 1 // 0))
+    changed_names = {Path(key).name for key, _ in read_files(path).items() ^ files.items()}
+    # The call of a deferred region write has cleared the arrays' computation attribute.
+    assert changed_names == ({"zarr.json"} if name == "region" and not compute else set())
+    write_dataset(mixed)
+    written = xr.load_dataset(path, engine="zarr" if is_store else None, group=group)
+    xr.testing.assert_equal(written, SERIES + SERIES.time.isin(SERIES.time[steps]))
+    assert bool(written.tas.hashfold_computation) == (steps == slice(6))
+
+
+@pytest.mark.usefixtures("scheduler")
+@pytest.mark.parametrize("compute", [False, True])
+def test_task_that_omits_a_chunk_deletes_the_earlier_one(
+    lazy: xr.Dataset, tmp_path: Path, compute: Any
+) -> None:
+    SERIES.to_zarr(path := tmp_path / "output", encoding=CHUNK_ENCODING)
+    mixed = replace_blocks(create_mixed_dataset(lazy), lambda block: block * np.nan)
+    dask.base.compute(mixed.to_zarr(path, mode="r+", write_empty_chunks=False, compute=compute))
+    assert load_store(path).pr.isnull().all()
+    assert list(tmp_path.iterdir()) == [path]
+
+
+@pytest.mark.usefixtures("scheduler")
+def test_deferred_regions_are_all_stored(lazy: xr.Dataset, tmp_path: Path) -> None:
+    # They share the one chunk of `tas`.
+    SERIES.to_zarr(path := tmp_path / "output", encoding={"pr": CHUNK_ENCODING["pr"]})
+    parts = [create_mixed_dataset(lazy, slice(start, start + 2)) for start in (0, 2, 4)]
+    dask.base.compute(*(part.to_zarr(path, region="auto", compute=False) for part in parts))
+    xr.testing.assert_equal(load_store(path), SERIES + 1)
+
+
+@pytest.mark.usefixtures("scheduler")
+@pytest.mark.parametrize("method", ["to_netcdf", "to_zarr"])
+def test_deferred_groups_are_all_stored(lazy: xr.Dataset, tmp_path: Path, method: str) -> None:
+    path, write_dataset = tmp_path / "output", getattr(create_mixed_dataset(lazy), method)
+    dask.base.compute([write_dataset(path, mode=mode, group=mode, compute=False) for mode in "wa"])
+    tree = xr.load_datatree(path, engine="zarr" if method == "to_zarr" else None)
+    for group in "wa":
+        xr.testing.assert_equal(tree[group].to_dataset(), SERIES + 1)
+
+
+@pytest.mark.xdist_group("distributed")
+def test_submitted_write_outlives_its_graph(
+    lazy: xr.Dataset, tmp_path: Path, dask_client: Any
+) -> None:
+    future = dask_client.compute(create_mixed_dataset(lazy).to_zarr(tmp_path / "a", compute=False))
+    gc.collect()
+    future.result()
+    xr.testing.assert_equal(load_store(tmp_path / "a"), SERIES + 1)
+
+
+def test_template_replaces_a_store_and_runs_no_task(lazy: xr.Dataset, tmp_path: Path) -> None:
+    SERIES.isel(time=[0]).to_zarr(path := tmp_path / "output")
+    template = replace_blocks(create_mixed_dataset(lazy), lambda _: 1 // 0)
+    template.to_zarr(path, mode="w", compute=False)
+    assert hashfold.open_dataset(path).pr.isnull().all()
+    (SERIES[["pr"]] + 1).to_zarr(path, region="auto")
+    xr.testing.assert_equal(load_store(path), SERIES + 1)
+    gc.collect()
+    assert list(tmp_path.iterdir()) == [path]
+
+
+def test_killed_deferred_write_keeps_earlier_output(lazy: xr.Dataset, tmp_path: Path) -> None:
+    SERIES.to_zarr(path := tmp_path / "output")
+    files = read_files(path)
+    source = """
+import os, sys, dask.array, xarray
+from hashfold.arrays.output import hooks
+hooks.has_results = lambda _: True
+values = dask.array.from_delayed(dask.delayed(os._exit)(9), [2], float)
+xarray.Dataset({"tas": ("x", values)}).to_zarr(sys.argv[1], mode="w", compute=False).compute()
+"""
+    assert subprocess.run([sys.executable, "-c", source, path], check=False).returncode == 9
+    assert read_files(path) == files
+    lazy.to_zarr(path, mode="w")
+    assert list(tmp_path.iterdir()) == [path]

@@ -1,0 +1,128 @@
+"""Each local write is one call of the commit routine, whose own tests stop it at every step."""
+
+import io
+import mmap
+import os
+import subprocess
+import sys
+import tempfile
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import hashfold
+import netCDF4
+import pytest
+import test_output
+import xarray as xr
+from hashfold import _native
+from test_output import CHUNK_ENCODING, SERIES, load_store, read_files
+
+pytestmark = [pytest.mark.usefixtures("cluster"), pytest.mark.filterwarnings("ignore")]
+
+lazy = test_output.lazy
+# The options, and the steps of the earlier store and of the write.
+WRITES: dict[str, tuple[dict[str, Any], slice, slice]] = {
+    "store": ({"mode": "w"}, slice(6), slice(6)),
+    "arrays": ({"mode": "a"}, slice(6), slice(6)),
+    "append": ({"append_dim": "time"}, slice(3), slice(3, 6)),
+    "region": ({"region": "auto"}, slice(6), slice(1, 5)),
+}
+READERS: dict[str, Callable[[Any], Any]] = {
+    "path": lambda file: netCDF4.Dataset(file.name),
+    "file object": lambda file: xr.open_dataset(file.file, engine="h5netcdf"),
+    "mapping": lambda file: mmap.mmap(file.fileno(), 0),
+}
+
+
+@pytest.mark.parametrize("zarr_format", [2, 3])
+@pytest.mark.parametrize("group", [None, "night"])
+@pytest.mark.parametrize("name", WRITES)
+def test_store_changes_only_in_one_commit(
+    lazy: xr.Dataset,
+    tmp_path: Path,
+    monkeypatch: pytest.MonkeyPatch,
+    name: str,
+    group: Any,
+    zarr_format: int,
+) -> None:
+    (options, earlier_steps, steps), path = WRITES[name], tmp_path / "output"
+    earlier, new = lazy.isel(time=earlier_steps), (lazy + 1).isel(time=steps)
+    earlier.to_zarr(path, group=group, encoding=CHUNK_ENCODING, zarr_format=zarr_format)
+    earlier_files, states, commit_outputs = read_files(path), [], _native.commit_outputs
+
+    def fail_first_commit(*args: Any) -> Any:
+        states.append(read_files(path))
+        if len(states) == 1:
+            raise OSError("injected failure")
+        (guard := commit_outputs(*args)).close()
+        states.append(read_files(path))
+        return guard
+
+    monkeypatch.setattr(_native, "commit_outputs", fail_first_commit)
+    with pytest.raises(OSError, match="injected"):
+        new.to_zarr(path, group=group, zarr_format=zarr_format, **options)
+    assert read_files(tmp_path) == earlier_files
+    new.to_zarr(path, group=group, zarr_format=zarr_format, **options)
+    assert states == [earlier_files, earlier_files, read_files(tmp_path)]
+    expected = SERIES + SERIES.time.isin(SERIES.time[steps])
+    xr.testing.assert_equal(load_store(path, group=group), expected)
+
+
+def test_pattern_omits_a_file_that_a_killed_write_did_not_add(
+    lazy: xr.Dataset, tmp_path: Path
+) -> None:
+    (journal := tmp_path / "hashfold-commit-killed").mkdir()
+    (journal / "paths.json").write_text('["../0.nc", "../1.nc"]')
+    (journal / "old").mkdir()
+    (journal / "current").symlink_to("old")
+    SERIES.isel(time=[0]).to_netcdf(journal / "old/0")
+    paths = [tmp_path / "0.nc", tmp_path / "1.nc"]
+    for index, path in enumerate(paths):
+        path.symlink_to(f"{journal.name}/current/{index}")
+    assert hashfold.open_dataset(tmp_path / "*.nc").sizes["time"] == 1
+    xr.save_mfdataset([lazy.isel(time=[index]) for index in (0, 1)], paths)
+    assert hashfold.open_dataset(tmp_path / "*.nc").sizes["time"] == 2
+    assert sorted(path.resolve() for path in tmp_path.iterdir()) == paths
+
+
+def test_linked_store_and_linked_array_are_written_through(
+    lazy: xr.Dataset, tmp_path: Path
+) -> None:
+    (link := tmp_path / "link").symlink_to("output")
+    for _ in range(2):
+        lazy.to_zarr(link, mode="w", encoding=CHUNK_ENCODING)
+    (link / "tas").symlink_to((link / "tas").rename(tmp_path / "array"))
+    (lazy + 1).to_zarr(link, mode="r+")
+    assert link.is_symlink()
+    assert (link / "tas").is_symlink()
+    xr.testing.assert_equal(load_store(tmp_path / "output"), SERIES + 1)
+
+
+def test_forked_process_keeps_the_staging_directory(tmp_path: Path) -> None:
+    source = """
+import os, sys
+from hashfold import _native
+path, guard = _native.create_staging_directory(sys.argv[1])
+if os.fork():
+    os.wait()
+    assert path.parent.exists()
+"""
+    subprocess.run([sys.executable, "-c", source, tmp_path / "output"], check=True)
+    assert not list(tmp_path.iterdir())
+
+
+@pytest.mark.parametrize("name", READERS)
+def test_reused_temporary_file_has_the_last_output_unless_it_is_in_use(
+    lazy: xr.Dataset, tmp_path: Path, name: str
+) -> None:
+    with tempfile.NamedTemporaryFile(dir=tmp_path) as file:
+        lazy.to_netcdf(file.name)
+        expected = Path(file.name).read_bytes()
+        with READERS[name](file), pytest.raises(hashfold.HashfoldError, match="close that first"):
+            (lazy + 1).to_netcdf(file.name)
+        assert os.pread(file.fileno(), 1 << 20, 0) == Path(file.name).read_bytes() == expected
+        (lazy[["pr"]] + 1).to_netcdf(file.name)
+        contents = os.pread(file.fileno(), 1 << 20, 0)
+        assert contents == Path(file.name).read_bytes()
+    xr.testing.assert_equal(xr.load_dataset(io.BytesIO(contents)), SERIES[["pr"]] + 1)
