@@ -44,6 +44,7 @@ Start with [the main design decisions](design.md). [Assumptions](assumptions.md)
 ## Retention, bills and audits
 
 - [Roots, pins and tombstones](retention.md), which replaced [the first deletion](deletion.md), and [the sweep](sweep.md).
+- [Final removals](final-removals.md): fencing tokens, and telling uploads from results after a loss.
 - [Charging each tenant once](billing.md), and [refunds](refunds.md).
 - [Receipts and bundles](auditing.md), [running a returned step again](reruns.md) and [doubted results](doubted-results.md).
 - [The dashboard and timelines](job-views.md).

@@ -26,10 +26,11 @@ mod transfer;
 
 pub use background::PauseGuard;
 pub use protect::CoverJob;
+pub use restore::CoveredObjects;
 
 use hashfold_control::Control;
 use hashfold_model::{Coverage, Hash, Location, Set, TenantId};
-use hashfold_replication::{Missing, Replication};
+use hashfold_replication::{FencingToken, Missing, Replication};
 use hashfold_store::{Disk, ObjectStore};
 use hashfold_transport::{Tasks, Transport};
 use serde::{Deserialize, Serialize};
@@ -151,20 +152,30 @@ impl Archive {
     pub async fn restore_objects(
         &self,
         coverage: &Coverage,
-        tenant: TenantId,
+        token: FencingToken,
         hashes: &[Hash],
     ) -> Result<()> {
-        self.state.restore_objects(coverage, tenant, hashes).await
+        self.state.restore_objects(coverage, token, hashes).await
     }
 
-    /// Like [`Self::restore_objects`], with `grant`. Returns those of `hashes` that `coverage` covers.
+    /// Like [`Self::restore_objects`], but returns those of `hashes` that it restored: `coverage`
+    /// covers them, and no removal has followed `token`.
     pub async fn restore_covered_objects(
         &self,
         coverage: &Coverage,
-        grant: hashfold_replication::Grant,
+        token: FencingToken,
         hashes: &[Hash],
     ) -> Result<Set<Hash>> {
-        self.state.restore_covered_objects(coverage, grant, hashes).await
+        self.state.restore_covered_objects(coverage, token, hashes).await
+    }
+
+    /// Those of `hashes` that `coverage` covers. It reads only the manifest.
+    pub async fn find_covered_objects(
+        &self,
+        coverage: &Coverage,
+        hashes: &[Hash],
+    ) -> Result<CoveredObjects> {
+        self.state.find_covered_objects(coverage, hashes).await
     }
 
     /// Those of `hashes` that `coverage` covers, and that have no record or no reachable replica.
@@ -182,10 +193,10 @@ impl Archive {
     pub async fn restore_lost_objects(
         &self,
         coverage: &Coverage,
-        tenant: TenantId,
+        token: FencingToken,
         roots: Vec<Hash>,
     ) -> Result<()> {
-        self.state.restore_lost_objects(coverage, tenant, roots).await
+        self.state.restore_lost_objects(coverage, token, roots).await
     }
 
     /// Suspends this node's packing of uploads while the guard lives. Requested packing continues,

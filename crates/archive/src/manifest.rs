@@ -1,9 +1,9 @@
 //! The list of a job's packs.
 
-use hashfold_model::{Hash, wire};
+use hashfold_model::{Hash, Set, wire};
 use serde::{Deserialize, Serialize};
 
-const FORMAT_VERSION: u8 = 2;
+const FORMAT_VERSION: u8 = 3;
 
 /// A match grants the restored object to the job's tenant, and a pack holds other tenants' objects
 /// too. So it must be infeasible to create an object with the short hash of a given one.
@@ -19,6 +19,34 @@ pub struct Listing {
     pub packs: Vec<Hash>,
     /// The job's objects in `packs`, which may hold others too.
     pub objects: Vec<ShortHash>,
+    /// So many of the first `objects` were no uploads when the manifest was written.
+    pub non_upload_count: usize,
+}
+
+impl Listing {
+    pub fn mark_non_uploads(&mut self, non_uploads: &Set<ShortHash>) {
+        self.objects.sort_by_cached_key(|object| !non_uploads.contains(object));
+        self.non_upload_count = self.objects.partition_point(|object| non_uploads.contains(object));
+    }
+}
+
+/// The layout of format 2, in which any object may be an upload.
+#[derive(Deserialize)]
+enum ManifestV2 {
+    Listings(Vec<(Vec<Hash>, Vec<ShortHash>)>),
+    Packed { pack: Hash, hash: Hash },
+}
+
+impl From<ManifestV2> for Manifest {
+    fn from(manifest: ManifestV2) -> Self {
+        let convert_listing = |(packs, objects)| Listing { packs, objects, non_upload_count: 0 };
+        match manifest {
+            ManifestV2::Listings(listings) => {
+                Self::Listings(listings.into_iter().map(convert_listing).collect())
+            }
+            ManifestV2::Packed { pack, hash } => Self::Packed { pack, hash },
+        }
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -37,6 +65,24 @@ impl Manifest {
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        wire::decode_versioned(FORMAT_VERSION, bytes).ok()
+        match bytes.split_first()? {
+            (2, body) => wire::decode::<ManifestV2>(body).ok().map(Self::from),
+            _ => wire::decode_versioned(FORMAT_VERSION, bytes).ok(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_object_of_a_version_2_manifest_may_be_an_upload() {
+        let bytes = [&[2, 0, 1, 1, 32][..], &[7; 32], &[1], &[9; 12]].concat();
+        let Some(Manifest::Listings(listings)) = Manifest::decode(&bytes) else {
+            panic!("the manifest has no listings")
+        };
+        let (packs, objects) = (vec![Hash([7; 32])], vec![[9; 12]]);
+        assert_eq!(listings, [Listing { packs, objects, non_upload_count: 0 }]);
     }
 }

@@ -203,7 +203,7 @@ impl State {
             }
             packs.iter().for_each(|pack| receipt.include_pack(requirement, &statuses[pack]));
             let objects = inputs.iter().map(|input| shorten_hash(&input.hash())).collect();
-            receipt.listings.push(Listing { packs, objects });
+            receipt.listings.push(Listing { packs, objects, non_upload_count: 0 });
         }
         Ok(unpacked)
     }

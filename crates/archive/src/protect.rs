@@ -1,7 +1,7 @@
 //! Builds a job's coverage: asks each object's packer for its packs, and packs the manifest.
 
 use crate::coding::Piece;
-use crate::manifest::Manifest;
+use crate::manifest::{Manifest, ShortHash, shorten_hash};
 use crate::packer::{Input, Receipt};
 use crate::requirement::Requirement;
 use crate::{ArchiveError, Priority, Result, state::State};
@@ -11,7 +11,7 @@ use hashfold_model::{
     Coverage, DiskId, Handle, Hash, Kind, Location, MAX_VOTERS_WITHOUT_PACKS, MemberRole,
     NodeIndex, NodeList, Object, REPLICA_COUNT, Set, TenantId, Tree,
 };
-use hashfold_replication::{PersistError, TransferMeter};
+use hashfold_replication::{FencingToken, PersistError, TransferMeter};
 use hashfold_transport::{Lane, Rpc};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -41,7 +41,7 @@ impl Rpc for PackObjects {
 /// What a job needs for its acceptance.
 #[derive(Serialize, Deserialize)]
 pub struct CoverJob {
-    pub tenant: TenantId,
+    pub token: FencingToken,
     /// The stored objects that the job names, and its description.
     pub hashes: Vec<Hash>,
     /// The job's current coverage, if it is being replaced.
@@ -116,10 +116,10 @@ impl State {
     }
 
     async fn cover_job(&self, request: CoverJob) -> Result<Coverage> {
-        let CoverJob { tenant, hashes, previous_coverage, priority } = request;
+        let CoverJob { token, hashes, previous_coverage, priority } = request;
         // A new coverage is built from replicas, so the old one first restores any that are lost.
         if let Some(coverage @ Coverage::Packs { .. }) = previous_coverage {
-            self.restore_lost_objects(&coverage, tenant, hashes.clone()).await?;
+            self.restore_lost_objects(&coverage, token, hashes.clone()).await?;
         }
         let locations = self.replication.locate_objects(None, &hashes).await;
         let roots =
@@ -129,7 +129,7 @@ impl State {
             return Ok(Coverage::Empty);
         }
         self.run_for_voters(|voters, pending_voters| {
-            self.cover_objects(tenant, roots.clone(), voters, pending_voters, priority)
+            self.cover_objects(token.tenant, roots.clone(), voters, pending_voters, priority)
         })
         .await
     }
@@ -193,13 +193,35 @@ impl State {
 
     async fn pack_closures(
         &self,
+        tenant: TenantId,
         requirement: &Requirement,
         roots: Vec<Location>,
         priority: Priority,
     ) -> Result<Receipt> {
         let target_count = self.list_available_disks(requirement).len();
         requirement.choose_data_count(target_count).ok_or(ArchiveError::Unavailable)?;
-        self.request_packs(requirement, self.expand_trees(roots).await?, priority).await
+        let inputs = self.expand_trees(roots).await?;
+        let finding = self.find_non_uploads(tenant, inputs.iter().map(Input::hash).collect());
+        let (receipt, non_uploads) =
+            tokio::join!(biased; self.request_packs(requirement, inputs, priority), finding);
+        let mut receipt = receipt?;
+        receipt.listings.iter_mut().for_each(|listing| listing.mark_non_uploads(&non_uploads));
+        Ok(receipt)
+    }
+
+    /// Those of `hashes` whose complete records show no upload. One replica suffices to show one.
+    async fn find_non_uploads(&self, tenant: TenantId, mut hashes: Vec<Hash>) -> Set<ShortHash> {
+        for merges_replicas in [false, true] {
+            if hashes.is_empty() {
+                break;
+            }
+            let results = self.replication.read_grants(tenant, &hashes, merges_replicas).await;
+            let objects = results.into_iter().flatten().filter(|object| {
+                !object.may_be_upload(true) && object.is_complete == merges_replicas
+            });
+            hashes = objects.map(|object| object.hash).collect();
+        }
+        hashes.iter().map(shorten_hash).collect()
     }
 
     async fn cover_objects(
@@ -213,7 +235,7 @@ impl State {
         let Some(requirement) = self.find_pack_requirement(&voters, &pending_voters) else {
             return self.cover_with_replicas(tenant, roots, &voters).await;
         };
-        let mut receipt = self.pack_closures(&requirement, roots, priority).await?;
+        let mut receipt = self.pack_closures(tenant, &requirement, roots, priority).await?;
         let mut manifest = Manifest::Listings(std::mem::take(&mut receipt.listings)).encode();
         if manifest.len() > MAX_INLINE_MANIFEST_BYTES {
             let object = Object::from_blob(manifest);

@@ -5,8 +5,8 @@ use crate::manifest::{Listing, Manifest, ShortHash, shorten_hash};
 use crate::{ArchiveError, Result, state::State};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use hashfold_model::{Coverage, Hash, Kind, Map, Object, Set, TenantId};
-use hashfold_replication::{ExpectedBlob, Grant};
+use hashfold_model::{Coverage, Hash, Kind, Map, Object, Set};
+use hashfold_replication::{ExpectedBlob, FencingToken};
 use hashfold_transport::{Lane, Rpc};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -22,6 +22,9 @@ const CONCURRENT_DECODE_COUNT: usize = 2;
 const REQUESTS_PER_NODE: usize = 32;
 const ATTEMPT_COUNT: usize = 3;
 
+/// Objects of a manifest, each with whether it may be an upload.
+pub type CoveredObjects = BTreeMap<Hash, bool>;
+
 pub struct Restorer {
     decode_permits: Semaphore,
     /// The last packed manifest, since a job restores in several calls.
@@ -36,10 +39,10 @@ impl Default for Restorer {
 
 #[derive(Clone, Serialize, Deserialize)]
 struct RestoreObjects {
-    grant: Grant,
+    token: FencingToken,
     /// As in a [`Listing`].
     packs: Vec<Hash>,
-    hashes: Set<Hash>,
+    objects: CoveredObjects,
 }
 
 impl Rpc for RestoreObjects {
@@ -60,42 +63,59 @@ impl State {
     pub async fn restore_objects(
         &self,
         coverage: &Coverage,
-        tenant: TenantId,
+        token: FencingToken,
         hashes: &[Hash],
     ) -> Result<()> {
-        let grant = self.replication.create_restoration_grant(tenant, false);
-        let restored_hashes = self.restore_covered_objects(coverage, grant, hashes).await?;
+        let restored_hashes = self.restore_covered_objects(coverage, token, hashes).await?;
         let missing_hash = hashes.iter().find(|hash| !restored_hashes.contains(*hash));
         missing_hash.map_or(Ok(()), |hash| Err(ArchiveError::Missing(*hash)))
     }
 
-    pub async fn restore_covered_objects(
+    /// Groups those of `hashes` that `coverage` covers by their packs.
+    async fn group_covered_objects(
         &self,
         coverage: &Coverage,
-        grant: Grant,
         hashes: &[Hash],
-    ) -> Result<Set<Hash>> {
+    ) -> Result<BTreeMap<Vec<Hash>, CoveredObjects>> {
+        let mut groups = BTreeMap::<_, CoveredObjects>::new();
         let (Coverage::Packs { manifest, .. }, [_, ..]) = (coverage, hashes) else {
-            return Ok(Set::default());
+            return Ok(groups);
         };
         let mut candidates = Map::<ShortHash, Vec<Hash>>::default();
         hashes
             .iter()
             .for_each(|hash| candidates.entry(shorten_hash(hash)).or_default().push(*hash));
-        let listings = self.read_listings(manifest).await?;
-        let mut hashes_by_packs = BTreeMap::<&[Hash], Set<Hash>>::new();
-        for listing in listings.iter() {
-            for matches in listing.objects.iter().filter_map(|object| candidates.get(object)) {
-                hashes_by_packs.entry(&listing.packs).or_default().extend(matches);
+        for listing in self.read_listings(manifest).await?.iter() {
+            for (index, object) in listing.objects.iter().enumerate() {
+                for hash in candidates.get(object).into_iter().flatten() {
+                    let may_be_upload = index >= listing.non_upload_count;
+                    groups.entry(listing.packs.clone()).or_default().insert(*hash, may_be_upload);
+                }
             }
         }
+        Ok(groups)
+    }
 
-        let create_request = |(packs, hashes): (&[Hash], _)| RestoreObjects {
-            grant: grant.clone(),
-            packs: packs.to_vec(),
-            hashes,
-        };
-        let requests: Vec<_> = hashes_by_packs.into_iter().map(create_request).collect();
+    pub async fn find_covered_objects(
+        &self,
+        coverage: &Coverage,
+        hashes: &[Hash],
+    ) -> Result<CoveredObjects> {
+        Ok(self.group_covered_objects(coverage, hashes).await?.into_values().flatten().collect())
+    }
+
+    pub async fn restore_covered_objects(
+        &self,
+        coverage: &Coverage,
+        token: FencingToken,
+        hashes: &[Hash],
+    ) -> Result<Set<Hash>> {
+        let covered_objects = self.find_covered_objects(coverage, hashes).await?;
+        let mut hashes = Vec::from_iter(covered_objects.into_keys());
+        self.replication.omit_removed_objects(token, &mut hashes).await;
+        let groups = self.group_covered_objects(coverage, &hashes).await?;
+        let create_request = |(packs, objects)| RestoreObjects { token, packs, objects };
+        let requests: Vec<_> = groups.into_iter().map(create_request).collect();
         let (mut restored_hashes, started_at) = (Set::default(), Instant::now());
         for round in requests.chunks(REQUESTS_PER_NODE * self.get_view().members().len().max(1)) {
             restored_hashes.extend(self.delegate_restoration(round.to_vec()).await?);
@@ -161,7 +181,7 @@ impl State {
             return Ok(Vec::new());
         };
         let mut pieces = self.read_pieces(*first_pack).await?;
-        pieces.retain(|piece| request.hashes.contains(&piece.handle.hash));
+        pieces.retain(|piece| request.objects.contains_key(&piece.handle.hash));
         let hashes = pieces.iter().map(|piece| piece.handle.hash).collect();
         let result = if !other_packs.is_empty()
             && let Some(first) = pieces.pop()
@@ -170,8 +190,8 @@ impl State {
             let body = stream::iter([Ok(first.bytes)]).chain(rest);
             let hash = Some(first.handle.hash);
             let expected = ExpectedBlob { hash, size_bytes: Some(first.handle.size) };
-            let grants =
-                self.replication.select_restoration_grants(&request.grant, hash.as_slice()).await;
+            let grant = request.token.create_restoration_grant(request.objects[&first.handle.hash]);
+            let grants = self.replication.select_restoration_grants(&grant, hash.as_slice()).await;
             self.replication
                 .store_stream(&grants[0], first.position, expected, body)
                 .await
@@ -184,7 +204,16 @@ impl State {
             let verify_all = move || pieces.into_iter().map(verify).collect::<Option<Vec<_>>>();
             let objects =
                 self.tasks.run_blocking(verify_all).await.ok_or(ArchiveError::Unavailable)?;
-            self.replication.restore_objects(&request.grant, objects).await
+            let (uploads, others) = (objects.into_iter())
+                .partition(|(object, _)| request.objects[&object.handle().hash]);
+            let restore_group = |may_be_upload, objects: Vec<_>| async move {
+                if objects.is_empty() {
+                    return Ok(());
+                }
+                let grant = request.token.create_restoration_grant(may_be_upload);
+                self.replication.restore_objects(&grant, objects).await
+            };
+            restore_group(true, uploads).await.and(restore_group(false, others).await)
         };
         result.map(|()| hashes).map_err(|error| {
             tracing::warn!(%error, pack = %first_pack, "cannot store restored objects");

@@ -3,14 +3,13 @@
 //! Records and replicas are placed independently, so most objects without a record still have a
 //! replica. Finding it costs far less than decoding a pack.
 
-use crate::manifest::{ShortHash, shorten_hash};
 use crate::protect::{TREE_READ_CONCURRENCY, list_entries};
 use crate::{ArchiveError, Result, state::State};
 use futures::{StreamExt, stream};
 use hashfold_model::{
     Coverage, Handle, Hash, Kind, Location, NodeIndex, NodeList, Position, Set, TenantId,
 };
-use hashfold_replication::{LocateError, TransferMeter};
+use hashfold_replication::{FencingToken, LocateError, TransferMeter};
 use hashfold_transport::{Lane, Rpc};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -57,7 +56,7 @@ impl State {
         tenant: TenantId,
         hashes: &[Hash],
     ) -> Result<Vec<Hash>> {
-        let hashes = self.select_covered_hashes(coverage, hashes).await?;
+        let hashes = Vec::from_iter(self.find_covered_objects(coverage, hashes).await?.into_keys());
         let survey = self.survey_objects(tenant, &hashes).await;
         Ok([survey.lost_hashes, survey.unrecorded_hashes].concat())
     }
@@ -65,19 +64,20 @@ impl State {
     pub async fn restore_lost_objects(
         &self,
         coverage: &Coverage,
-        tenant: TenantId,
+        token: FencingToken,
         mut level: Vec<Hash>,
     ) -> Result<()> {
         let (mut seen_hashes, meter) = (Set::default(), TransferMeter::default());
         while !level.is_empty() {
             level.retain(|hash| seen_hashes.insert(*hash));
+            self.replication.omit_removed_objects(token, &mut level).await;
             let Survey { mut stored, mut lost_hashes, unrecorded_hashes } =
-                self.survey_objects(tenant, &level).await;
-            let found = self.restore_records(coverage, tenant, &unrecorded_hashes).await?;
+                self.survey_objects(token.tenant, &level).await;
+            let found = self.restore_records(coverage, token, &unrecorded_hashes).await?;
             let found_hashes: Set<Hash> = found.iter().map(|found| found.handle.hash).collect();
             lost_hashes.extend(unrecorded_hashes.iter().filter(|h| !found_hashes.contains(*h)));
             stored.extend(found);
-            self.restore_objects(coverage, tenant, &lost_hashes).await?;
+            self.restore_objects(coverage, token, &lost_hashes).await?;
             for result in self.replication.locate_objects(None, &lost_hashes).await {
                 stored.push(result.map_err(|_| ArchiveError::Unavailable)?);
             }
@@ -95,21 +95,6 @@ impl State {
             }
         }
         Ok(())
-    }
-
-    async fn select_covered_hashes(
-        &self,
-        coverage: &Coverage,
-        hashes: &[Hash],
-    ) -> Result<Vec<Hash>> {
-        let (Coverage::Packs { manifest, .. }, [_, ..]) = (coverage, hashes) else {
-            return Ok(Vec::new());
-        };
-        let mut uncovered: Set<ShortHash> = hashes.iter().map(shorten_hash).collect();
-        for listing in self.read_listings(manifest).await?.iter() {
-            listing.objects.iter().for_each(|object| _ = uncovered.remove(object));
-        }
-        Ok(hashes.iter().copied().filter(|hash| !uncovered.contains(&shorten_hash(hash))).collect())
     }
 
     /// Asks the holders, because one that is up may have lost its disk since it was recorded.
@@ -141,26 +126,28 @@ impl State {
     async fn restore_records(
         &self,
         coverage: &Coverage,
-        tenant: TenantId,
+        token: FencingToken,
         hashes: &[Hash],
     ) -> Result<Vec<Location>> {
-        let hashes = self.select_covered_hashes(coverage, hashes).await?;
-        let mut found = BTreeMap::<Hash, (Location, Position)>::new();
+        let objects = self.find_covered_objects(coverage, hashes).await?;
+        let (hashes, mut found) = (Vec::from_iter(objects.keys().copied()), BTreeMap::new());
         for hashes in hashes.chunks(MAX_BROADCAST_HASH_COUNT) {
             let request = FindReplicas(hashes.into());
             for (node, replicas) in self.call_available_nodes(request, QUERY_TIMEOUT).await {
                 for (handle, position) in replicas {
-                    let empty = (Location { handle, holders: NodeList::new() }, position);
+                    let Some(&may_be_upload) = objects.get(&handle.hash) else { continue };
+                    let grant = token.create_restoration_grant(may_be_upload);
+                    let empty = (Location { handle, holders: NodeList::new() }, position, grant);
                     found.entry(handle.hash).or_insert(empty).0.holders.push(node);
                 }
             }
         }
         let found: Vec<_> = found.into_values().collect();
         if !found.is_empty() {
-            let result = self.replication.restore_records(tenant, &found).await;
+            let result = self.replication.restore_records(&found).await;
             result.map_err(|_| ArchiveError::Unavailable)?;
             tracing::info!(record_count = found.len(), "restored records from replicas");
         }
-        Ok(found.into_iter().map(|(location, _)| location).collect())
+        Ok(found.into_iter().map(|(location, ..)| location).collect())
     }
 }

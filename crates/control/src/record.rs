@@ -59,6 +59,8 @@ pub enum Value {
     Protection(Box<crate::Protection>),
     /// The finished steps of a job that failed or was cancelled.
     FinishedStepCount(u64),
+    /// An epoch in which a tenant uploaded a blob that a job had stored too.
+    Upload(u64),
 }
 
 /// Names a tenant's row with the [`Value`] of the same name.
@@ -70,6 +72,7 @@ pub enum RetentionKey {
     TreeRoot(u64),
     Pin(u64),
     Protection(u64),
+    Upload(Hash),
 }
 
 impl RetentionKey {

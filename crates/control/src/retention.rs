@@ -80,6 +80,20 @@ impl Control {
         })
     }
 
+    /// The epoch of the blob's `AddUploads`, unless a removal has followed it.
+    pub fn read_logged_upload(
+        &self,
+        tenant: TenantId,
+        hash: Hash,
+    ) -> Result<Option<u64>, ControlError> {
+        Ok(match self.read_row(RetentionKey::Upload(hash).derive_key(tenant))? {
+            Some(Value::Upload(epoch)) if epoch >= self.read_tombstone(tenant, hash)? => {
+                Some(epoch)
+            }
+            _ => None,
+        })
+    }
+
     /// Whether the tenant's first removal was a deletion of store format 1, which announced nothing.
     pub fn has_version_1_deletions(&self, tenant: TenantId) -> Result<bool, ControlError> {
         let key = RetentionKey::Removal(1).derive_key(tenant);

@@ -19,8 +19,7 @@ mod transfer;
 mod types;
 mod write_gate;
 
-use objects::ObjectRecord;
-pub use objects::{Grant, GrantState, UNKNOWN_PIN};
+pub use objects::{FencingToken, Grant, GrantState, UNKNOWN_PIN};
 pub use placement::{PREVIOUS_VIEW_RETENTION, StrayWrite, is_development_cluster};
 pub use quorum::split_by_size;
 pub use transfer::TransferMeter;
@@ -34,12 +33,11 @@ pub use write_gate::DrainMark;
 use bytes::Bytes;
 use futures::Stream;
 use hashfold_model::{
-    ClusterView, Handle, Hash, Location, Map, NodeList, Object, Position, Set, StepRecord,
-    TenantId, Tree,
+    ClusterView, Handle, Hash, Location, NodeList, Object, Position, Set, StepRecord, TenantId,
+    Tree,
 };
 use hashfold_store::{Disk, ObjectStore};
 use hashfold_transport::{Tasks, Transport, watch};
-use objects::Offer;
 use parking_lot::Mutex;
 use placement::PlacementHistory;
 use records::RecordTable;
@@ -235,66 +233,6 @@ impl Replication {
             .await
     }
 
-    /// The grant for an object of `tenant` that is decoded from a pack. A description must not become
-    /// an upload, which would outlast the release of its job.
-    pub fn create_restoration_grant(&self, tenant: TenantId, is_description: bool) -> Grant {
-        let epoch = self.state.get_closed_epoch(tenant);
-        match is_description {
-            true => Grant::for_restored_description(tenant, epoch),
-            false => Grant::for_restoration(tenant, epoch),
-        }
-    }
-
-    /// The grant for each restored object: the valid one of its record, or else `default`.
-    pub async fn select_restoration_grants(&self, default: &Grant, hashes: &[Hash]) -> Vec<Grant> {
-        let tenant = default.tenant;
-        let records = self.state.search_records::<ObjectRecord>(hashes, |_| false).await;
-        let select_grant =
-            |(hash, (record, status)): (&Hash, (Option<ObjectRecord>, Result<(), _>))| {
-                let is_granted = |record: &ObjectRecord| {
-                    let state = self.state.get_grant_state(Some(tenant), *hash, record);
-                    status.is_ok() && state.is_ok_and(|state| state != GrantState::Revoked)
-                };
-                let grant =
-                    record.filter(is_granted).and_then(|record| record.find_grant(tenant).cloned());
-                grant.unwrap_or_else(|| default.clone())
-            };
-        hashes.iter().zip(records).map(select_grant).collect()
-    }
-
-    /// Stores objects that were decoded from a pack. A tree needs no grants for its entries.
-    pub async fn restore_objects(
-        &self,
-        grant: &Grant,
-        objects: Vec<(Object, Position)>,
-    ) -> Result<(), StoreError> {
-        let state = self.begin_foreground_work();
-        let hashes: Vec<Hash> = objects.iter().map(|(object, _)| object.handle().hash).collect();
-        let grants = self.select_restoration_grants(grant, &hashes).await;
-        let mut batches: Vec<(Grant, Vec<Offer>)> = Vec::new();
-        for ((object, position), grant) in objects.into_iter().zip(grants) {
-            let offer = Offer::from_memory(object, position);
-            match batches.iter_mut().find(|(known, _)| *known == grant) {
-                Some((_, offers)) => offers.push(offer),
-                None => batches.push((grant, vec![offer])),
-            }
-        }
-        for (grant, offers) in batches {
-            state.store_offers(&grant, offers.into(), &Map::default()).await?;
-        }
-        Ok(())
-    }
-
-    /// Replaces the lost records of objects that were granted to `tenant`, and whose holders have
-    /// confirmed durable copies. Repair adds the missing copies later.
-    pub async fn restore_records(
-        &self,
-        tenant: TenantId,
-        objects: &[(Location, Position)],
-    ) -> Result<(), Unavailable> {
-        self.begin_foreground_work().restore_records(tenant, objects).await
-    }
-
     /// Yields the uploads that this node has acknowledged. A slow receiver misses some.
     pub fn subscribe_uploads(&self) -> broadcast::Receiver<Arc<Vec<Location>>> {
         self.state.upload_events.subscribe()
@@ -310,16 +248,14 @@ impl Replication {
         self.begin_foreground_work().persist_objects(grant, objects, async { true }).await
     }
 
-    /// Like [`Self::persist_objects`] in the epoch that this node knows, but awaits `may_grant`
-    /// between the copies and their records. If it is false, nothing is granted and every result is
-    /// `Unavailable`.
+    /// Like [`Self::persist_objects`], but awaits `may_grant` between the copies and their records.
+    /// If it is false, nothing is granted and every result is `Unavailable`.
     pub async fn persist_objects_if(
         &self,
-        tenant: TenantId,
+        grant: Grant,
         objects: Vec<Location>,
         may_grant: impl Future<Output = bool>,
     ) -> Vec<Result<(), PersistError>> {
-        let grant = Grant::for_root(tenant, self.state.get_closed_epoch(tenant));
         self.begin_foreground_work().persist_objects(grant, objects, may_grant).await
     }
 

@@ -238,6 +238,11 @@ impl GrantedObject {
             || self.get_grant().may_be_restored_upload(self.tombstone, was_record_lost)
     }
 
+    /// Whether a job has stored the object too, so that its packs may list it as no upload.
+    pub fn is_held_for_job(&self) -> bool {
+        self.get_grant().is_held_for_job(self.tombstone)
+    }
+
     pub fn get_location(&self) -> Location {
         let holders = self.record.placement.holders.clone();
         Location { handle: self.record.get_handle(self.hash), holders }

@@ -10,7 +10,9 @@ use hashfold_control::{
 use hashfold_model::{
     Coverage, Hash, JobId, NodeIndex, Object, StepRecord, TenantId, Tree, TreeEntry,
 };
-use hashfold_replication::{FaultReporter, Replication, ReplicationOptions, TransferMeter};
+use hashfold_replication::{
+    FaultReporter, FencingToken, Replication, ReplicationOptions, TransferMeter,
+};
 use hashfold_store::{ObjectStore, ObjectStoreOptions, SimulatedDisk};
 use hashfold_transport::{Tasks, Transport, simulated::SimulatedNetwork};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IteratorRandom};
@@ -20,6 +22,7 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
 pub const TENANT: TenantId = TenantId(0);
+pub const TOKEN: FencingToken = FencingToken { tenant: TENANT, epoch: 0 };
 pub const RETENTION: Duration = Duration::from_secs(800);
 pub const SCRUB_INTERVAL: Duration = Duration::from_secs(100);
 const JOB: JobId = JobId([1; 16]);
@@ -236,7 +239,7 @@ impl Cluster {
     pub async fn assert_restorable(&self, coverage: &Coverage, objects: &[Object]) {
         let hashes: Vec<Hash> = objects.iter().map(|object| object.handle().hash).collect();
         self.processes.values().for_each(|process| process.store.remove_objects(&hashes).unwrap());
-        self.get_client().archive.restore_objects(coverage, TENANT, &hashes).await.unwrap();
+        self.get_client().archive.restore_objects(coverage, TOKEN, &hashes).await.unwrap();
         assert_eq!(self.list_lost_hashes(objects).await, []);
     }
 }
@@ -250,7 +253,7 @@ impl Drop for Cluster {
 /// The request for a job that names the first of `objects`.
 pub fn create_cover_request(objects: &[Object], priority: Priority) -> CoverJob {
     let hashes = vec![objects[0].handle().hash];
-    CoverJob { tenant: TENANT, hashes, previous_coverage: None, priority }
+    CoverJob { token: TOKEN, hashes, previous_coverage: None, priority }
 }
 
 pub async fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {

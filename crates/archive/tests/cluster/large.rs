@@ -1,6 +1,6 @@
 //! Bounds on each node's peers and traffic in a cluster that relays over the grid.
 
-use crate::harness::{Cluster, Process, TENANT, create_cover_request};
+use crate::harness::{Cluster, Process, TENANT, TOKEN, create_cover_request};
 use futures::future::join_all;
 use hashfold_archive::{CoverJob, PauseGuard, Priority};
 use hashfold_model::{ClusterView, Hash, Location, NodeIndex, Object};
@@ -145,7 +145,7 @@ async fn check_load_of_every_phase(node_count: usize) {
     cluster.wait_for_voter_count(node_count).await;
     let meter = Meter::start(&cluster);
     let archive = &cluster.get_client().archive;
-    archive.restore_lost_objects(&coverage, TENANT, list_hashes(&objects)).await.unwrap();
+    archive.restore_lost_objects(&coverage, TOKEN, list_hashes(&objects)).await.unwrap();
     let loads = meter.finish(&cluster, "restoration");
     assert!(compute_mean(&loads).peer_count <= grid_peer_count + 2 * OBJECTS_PER_NODE);
     assert!(compute_mean(&loads).sent_bytes < 8 * node_bytes);

@@ -5,7 +5,7 @@ mod large;
 mod resizing;
 mod survey;
 
-use harness::{Cluster, RETENTION, SCRUB_INTERVAL, TENANT, wait_until};
+use harness::{Cluster, RETENTION, SCRUB_INTERVAL, TENANT, TOKEN, wait_until};
 use hashfold_archive::ArchiveError;
 use hashfold_control::Command;
 use hashfold_model::{Coverage, Hash, Location, Map, Object, TenantId, Tree, TreeEntry};
@@ -30,7 +30,7 @@ async fn check_loss_of_minority(node_count: u32, seed: u64, large_sizes: &[usize
     let lost_hashes = cluster.list_lost_hashes(&objects).await;
     assert!(!lost_hashes.is_empty(), "seed {seed}: three replicas alone must not suffice");
     let roots = vec![objects[0].handle().hash];
-    cluster.get_client().archive.restore_lost_objects(&coverage, TENANT, roots).await.unwrap();
+    cluster.get_client().archive.restore_lost_objects(&coverage, TOKEN, roots).await.unwrap();
     assert_eq!(cluster.list_lost_hashes(&objects).await, [], "seed {seed}");
     cluster.assert_restorable(&coverage, &objects).await;
 }
@@ -111,7 +111,7 @@ async fn uploads_are_packed_once_in_the_background_unless_paused() {
 
     let unknown_hash = Hash([9; 32]);
     let result =
-        cluster.get_client().archive.restore_objects(&coverage, TENANT, &[unknown_hash]).await;
+        cluster.get_client().archive.restore_objects(&coverage, TOKEN, &[unknown_hash]).await;
     assert_eq!(result, Err(ArchiveError::Missing(unknown_hash)));
 }
 
@@ -139,7 +139,7 @@ async fn coverage_restores_no_other_object_of_a_shared_pack() {
     wait_until("the uploads are packed", || cluster.get_fragment_bytes() > 0).await;
     for (covered, foreign) in covered.into_iter().zip(foreign) {
         let (coverage, hash) = (cluster.protect_tree(&[covered]).await, foreign.handle().hash);
-        let result = client.archive.restore_objects(&coverage, TENANT, &[hash]).await;
+        let result = client.archive.restore_objects(&coverage, TOKEN, &[hash]).await;
         assert_eq!(cluster.list_lost_hashes(&[foreign]).await, [hash]);
         assert_eq!(result, Err(ArchiveError::Missing(hash)));
     }
@@ -192,7 +192,7 @@ async fn wiped_nodes_vote_again_only_after_repacking() {
     // The recorded holders of the lost objects are up again, with empty disks.
     assert_ne!(cluster.list_lost_hashes(&objects).await, []);
     let roots = vec![objects[0].handle().hash];
-    cluster.get_client().archive.restore_lost_objects(&coverage, TENANT, roots).await.unwrap();
+    cluster.get_client().archive.restore_lost_objects(&coverage, TOKEN, roots).await.unwrap();
     assert_eq!(cluster.list_lost_hashes(&objects).await, []);
     let coverage = unblock_membership_change(&cluster, &objects, 7).await;
     (0..3).for_each(|node| cluster.crash_node(node));

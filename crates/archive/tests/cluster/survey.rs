@@ -1,6 +1,6 @@
 //! Objects that have lost their record, but not every replica.
 
-use crate::harness::{Cluster, TENANT};
+use crate::harness::{Cluster, TENANT, TOKEN};
 use hashfold_archive::ArchiveError;
 use hashfold_model::{ClusterView, Object, TenantId};
 
@@ -35,7 +35,7 @@ async fn a_lost_record_is_restored_without_decoding_a_pack() {
     let hashes = cluster.list_lost_hashes(&objects).await;
     assert_eq!(hashes.len(), 1);
 
-    cluster.get_client().archive.restore_lost_objects(&coverage, TENANT, hashes).await.unwrap();
+    cluster.get_client().archive.restore_lost_objects(&coverage, TOKEN, hashes).await.unwrap();
     assert_eq!(cluster.list_lost_hashes(&objects).await, []);
     let mut counts = cluster.processes.values().flat_map(|p| p.transport.list_method_counts());
     assert!(counts.all(|counts| counts.method != READ_FRAGMENT));
@@ -50,7 +50,7 @@ async fn a_replica_outside_the_coverage_is_not_granted() {
     crash_record_holders(&mut cluster, &foreign).await;
 
     let hash = foreign.handle().hash;
-    let result = cluster.get_client().archive.restore_lost_objects(&coverage, TENANT, vec![hash]);
+    let result = cluster.get_client().archive.restore_lost_objects(&coverage, TOKEN, vec![hash]);
     assert_eq!(result.await, Err(ArchiveError::Missing(hash)));
     assert_eq!(cluster.list_lost_hashes(&[foreign]).await, [hash]);
 }

@@ -41,6 +41,9 @@ pub enum RetentionCommand {
     RemoveDeadline { deadline_ms: u64 },
     /// Records packs that no job names. It is no root, and does not keep them from expiring.
     AddProtection(Protection),
+    /// States that these blobs are uploads until they have a tombstone above `epoch`, although the
+    /// manifest of a pack may list them as inputs or results.
+    AddUploads { epoch: u64, hashes: Vec<Hash> },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -163,6 +166,10 @@ impl<R: Records> Transaction<'_, R> {
                 *count += 1;
                 self.merge_rows(tenant, [(key, Value::Protection(Box::new(protection)))])
             }
+            RetentionCommand::AddUploads { epoch, hashes } => {
+                let create_row = |hash| (RetentionKey::Upload(hash), Value::Upload(epoch));
+                self.merge_rows(tenant, hashes.into_iter().map(create_row))
+            }
             RetentionCommand::RemoveDeadline { deadline_ms } => {
                 Arc::make_mut(&mut retention.deadlines).remove(&deadline_ms);
                 Ok(())
@@ -184,7 +191,8 @@ impl<R: Records> Transaction<'_, R> {
             let Some(stored) = stored else { return Some(record) };
             record.log_index = log_index.max(stored.log_index);
             match (&mut record.value, stored.value) {
-                (Value::Tombstone(epoch), Value::Tombstone(known)) => *epoch = known.max(*epoch),
+                (Value::Tombstone(epoch), Value::Tombstone(known))
+                | (Value::Upload(epoch), Value::Upload(known)) => *epoch = known.max(*epoch),
                 (Value::PinRoots(roots), Value::PinRoots(known)) => {
                     roots.add_roots(&known);
                     roots.limit_ranges(MAX_PIN_RANGE_COUNT);

@@ -4,7 +4,8 @@ use super::Coordinator;
 use super::driver::{Event, RunDriver, RunGoal};
 use crate::rpc::{Persist, Persistence};
 use hashfold_model::{ClusterView, DiskId, NodeIndex, REPLICA_COUNT, Set, StepIndex};
-use hashfold_replication::{Grant, PersistError};
+use hashfold_replication::PersistError;
+use hashfold_scheduler::RunContext;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 const BATCH_SIZE: usize = 8192;
@@ -148,8 +149,8 @@ impl RunDriver {
     fn call_holder(&mut self, holder: NodeIndex, steps: Vec<StepIndex>) {
         *self.persistence.call_counts.entry(holder).or_default() += 1;
         let values = steps.iter().filter_map(|step| self.progress.find_value(*step).cloned());
-        let tenant = self.progress.context().tenant;
-        let grant = Grant::for_root(tenant, self.coordinator.get_closed_epoch(tenant));
+        let RunContext { tenant, job, .. } = *self.progress.context();
+        let grant = self.coordinator.read_fencing_token(tenant, job).create_root_grant();
         let request = Persist { grant, values: values.collect() };
         let coordinator = self.coordinator.clone();
         self.spawn_event(async move {

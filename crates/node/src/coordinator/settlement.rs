@@ -91,7 +91,12 @@ impl RunDriver {
         let provisional_charges = match statements.first().filter(|_| !executions.is_empty()) {
             Some(&statement) => {
                 let bytes = ProvisionalCharges { statement, executions }.encode();
-                Some(self.coordinator.storage.store_attachment(tenant, bytes.into()).await?)
+                Some(
+                    self.coordinator
+                        .storage
+                        .store_attachment(tenant, self.progress.context().job, bytes.into())
+                        .await?,
+                )
             }
             None => None,
         };

@@ -92,7 +92,8 @@ impl Jobs {
             hashes.push(handle.hash);
         }
         let previous_coverage = self.storage.find_coverage(entry.id).map(|(_, coverage)| coverage);
-        let request = CoverJob { tenant: entry.spec.tenant, hashes, previous_coverage, priority };
+        let token = self.read_fencing_token(entry.spec.tenant, entry.id);
+        let request = CoverJob { token, hashes, previous_coverage, priority };
         let log_index = self.control.get_placement_log_index();
         let result = self.archive.cover_job(request).await;
         if let Err(ArchiveError::Missing(hash)) = result {

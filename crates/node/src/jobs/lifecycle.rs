@@ -352,7 +352,8 @@ impl Jobs {
         report: &StoredReport,
     ) -> Result<Command, JobError> {
         let bytes = report.encode();
-        let report = self.storage.store_attachment(entry.spec.tenant, bytes.into()).await?;
+        let report =
+            self.storage.store_attachment(entry.spec.tenant, entry.id, bytes.into()).await?;
         let end = JobEnd { state, totals, report, finished_at_ms: self.read_clock_ms() };
         Ok(Command::Finish { job: entry.id, end })
     }

@@ -90,10 +90,12 @@ impl Jobs {
         if had_ended
             && !self.control.is_job_released(tenant, job)?
             && self.needs_recovery(tenant, &stored).await
-            // A concurrent release may be what removed the outputs.
-            && !self.control.is_job_released(tenant, job)?
         {
-            stored = self.recover_report(&entry, stored).await;
+            match self.recover_report(&entry, stored.clone()).await {
+                // A release ends the recovery at any point, and leaves the report.
+                Err(_) if self.control.is_job_released(tenant, job)? => {}
+                recovered => stored = recovered,
+            }
         }
         let StoredReport { usage, timeline, mut outputs, failure_kinds } = stored?;
         self.reviewer.apply_doubts(tenant, Some(job), &mut outputs).await?;

@@ -92,7 +92,8 @@ impl Jobs {
         let graph = extract_ancestries(&graph, steps.into_iter().collect());
         if let Some(coverage @ Coverage::Packs { .. }) = &entry.coverage {
             let roots = list_stored_objects(&graph).map(|(_, hash)| hash).collect();
-            if let Err(error) = self.archive.restore_lost_objects(coverage, tenant, roots).await {
+            let token = self.read_fencing_token(tenant, entry.id);
+            if let Err(error) = self.archive.restore_lost_objects(coverage, token, roots).await {
                 tracing::debug!(job = %entry.id, %error, "cannot restore the job's inputs");
             }
         }

@@ -126,9 +126,9 @@ impl Jobs {
         let quota = quota.filter(|_| !options.is_evaluation);
         let store_description = || {
             let (storage, encoding) = (self.storage.clone(), encoding.clone());
-            self.run_detached(
-                async move { storage.store_attachment(tenant, encoding.await?).await },
-            )
+            self.run_detached(async move {
+                storage.store_attachment(tenant, job, encoding.await?).await
+            })
         };
         // Without a quota, storing overlaps with planning and with the first executions.
         let storing = quota.is_none().then(store_description);
@@ -192,7 +192,8 @@ impl Jobs {
                 options: settings.encode(step_count).into(),
                 submitted_at_ms: self.read_clock_ms(),
             };
-            self.commit_start(job, spec, prepared, guard, inputs, &description).await
+            self.commit_start((job, options.parent), spec, prepared, guard, inputs, &description)
+                .await
         };
         let result = starting.await;
         if result.is_err() && description.len() > MAX_INLINE_BYTES {
@@ -216,7 +217,7 @@ impl Jobs {
 
     async fn commit_start(
         &self,
-        job: JobId,
+        (job, parent): (JobId, Option<JobId>),
         spec: JobSpec,
         prepared: PreparedJob,
         guard: RemovalGuard,
@@ -232,13 +233,18 @@ impl Jobs {
         let coverage = hashes.is_empty().then_some(Coverage::Empty);
         let command = Command::Start { job, spec, coordinator: self.index, coverage };
         let result = loop {
-            match self.retention.propose_root(guard, &hashes, vec![command.clone()]).await {
+            match self.retention.propose_root(guard, &hashes, parent, vec![command.clone()]).await {
                 // An earlier job or attempt had the same description, and has just given it up.
                 Err(JobError::UnknownObjects(removed))
                     if removed == description_hash.as_slice() =>
                 {
+                    // An attempt that outlives its job cannot store it again, but its retry joins the job.
+                    if !matches!(self.control.get_job(job), Ok(None)) {
+                        let message = format!("another submission has started job {job}");
+                        break Err(JobError::Unavailable(message));
+                    }
                     if let Err(error) =
-                        self.storage.store_attachment(guard.tenant, description.clone()).await
+                        self.storage.store_attachment(guard.tenant, job, description.clone()).await
                     {
                         break Err(error);
                     }

@@ -8,7 +8,7 @@ use super::roots::{ReachedObjects, find_stored_hash};
 use super::{Retention, create_unavailable_error};
 use crate::types::{Answer, JobError};
 use hashfold_control::{Applied, Command, ControlError, Lookup, Rejection, RetentionCommand};
-use hashfold_model::{Hash, Kind, Outcome, Set, TenantId};
+use hashfold_model::{Hash, JobId, Kind, Outcome, Set, TenantId};
 use hashfold_replication::{GrantState, LocateError};
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
@@ -179,10 +179,13 @@ impl Retention {
 
     /// Proposes `commands`, which make a root of `hashes`, unless one of them was removed since
     /// `guard` was created. Then it fails with `UnknownObjects`. The inner result is the log's.
+    ///
+    /// An evaluation needs its `parent` too, or it would store again what that job's release removed.
     pub(crate) async fn propose_root(
         &self,
         mut guard: RemovalGuard,
         hashes: &[Hash],
+        parent: Option<JobId>,
         mut commands: Vec<Command>,
     ) -> Result<Result<Applied, ControlError>, JobError> {
         for _ in 0..MAX_ATTEMPT_COUNT {
@@ -190,6 +193,14 @@ impl Retention {
                 self.check_removals(guard, hashes).await?;
             self.check_tombstones(guard.tenant, &announced_hashes).await?;
             guard = next_guard;
+            if let Some(parent) = parent {
+                self.wait_for_removal(guard.tenant, begun_epoch).await?;
+                if self.control.is_job_released(guard.tenant, parent)? {
+                    // The retry may find another job with the step.
+                    let message = format!("job {parent} was released during the request");
+                    return Err(create_unavailable_error(message));
+                }
+            }
             match self.propose_in_epoch(guard.tenant, begun_epoch, &commands).await {
                 Err(error) if is_stale_epoch(&error) => {
                     self.drop_applied_publications(&mut commands)?
@@ -243,7 +254,7 @@ impl Retention {
         let mut hashes = reached.hashes;
         hashes.extend(blobs.iter().map(|blob| blob.hash).chain(list_attachments(&commands)));
         self.check_tombstones(tenant, &hashes).await?;
-        self.propose_root(guard, &hashes, commands).await
+        self.propose_root(guard, &hashes, None, commands).await
     }
 
     /// Keeps a retry short, so that frequent removals cannot starve a job with many outputs.

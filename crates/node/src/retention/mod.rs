@@ -5,6 +5,7 @@
 //! objects to roots, which is built in the background, so that a removal reads few roots.
 //! `tests/retention_model.rs` checks the protocol.
 
+mod decision;
 mod evaluations;
 mod guard;
 mod index;

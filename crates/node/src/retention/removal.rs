@@ -2,9 +2,12 @@
 //!
 //! A removal whose node fails before that entry has no effect, and nothing completes it later.
 
+use super::decision::Purpose;
 use super::guard::{MAX_ATTEMPT_COUNT, create_contention_error, is_stale_epoch};
-use super::roots::{InputScope, MAX_GROUP_ROOT_COUNT, ReachedObjects, find_description_hash};
-use super::search::{Purpose, RootSearch, Verdict};
+use super::roots::{
+    InputScope, MAX_GROUP_ROOT_COUNT, NamedObject, ReachedObjects, find_description_hash,
+};
+use super::search::{RootSearch, Verdict};
 use super::{DeletionStatus, Retention, create_unavailable_error};
 use crate::logging::LogError;
 use crate::types::JobError;
@@ -53,7 +56,7 @@ impl Retention {
             let purpose = Purpose::Deletion { max_epoch, is_recursive };
             let (mut reached, mut trees) = (ReachedObjects::new(tenant), Set::default());
             if is_recursive {
-                let objects = reached.add_hashes(&retention, &hashes).await?.into_iter();
+                let objects = reached.add_candidates(&retention, &hashes).await?.into_iter();
                 let handles = objects.map(|object| object.get_location().handle);
                 trees.extend(
                     handles.filter(|handle| handle.kind == Kind::Tree).map(|tree| tree.hash),
@@ -120,23 +123,24 @@ impl Retention {
         }
         while let Some(mut entries) = groups.pop() {
             result = self.add_descendants(tenant, &mut entries).await.and(result);
-            let mut hashes = Vec::new();
+            let mut objects = Vec::new();
             for entry in &entries {
                 match self.list_released_objects(entry).await {
-                    Ok(listed) => hashes.extend(listed),
+                    Ok(listed) => objects.extend(listed),
                     Err(error) => result = Err(error),
                 }
             }
-            let mut candidates =
-                self.list_release_candidates(tenant, &hashes).await.unwrap_or_else(|error| {
+            let (mut candidates, outputs) =
+                self.list_release_candidates(tenant, objects).await.unwrap_or_else(|error| {
                     result = Err(error);
-                    Vec::new()
+                    Default::default()
                 });
             // They go last, since a repeated release lists the rest from them.
             let descriptions: Set<Hash> =
                 entries.iter().filter_map(find_description_hash).collect();
             candidates.sort_by_key(|hash| descriptions.contains(hash));
-            let purpose = Purpose::Release(entries.iter().map(|entry| entry.id).collect());
+            let purpose =
+                Purpose::Release { jobs: entries.iter().map(|entry| entry.id).collect(), outputs };
             let epoch = self.get_closed_epoch(tenant);
             let verdict = match self.remove_objects(tenant, &purpose, &candidates).await {
                 Err(error @ JobError::Unavailable(_)) if !candidates.is_empty() => {
@@ -169,43 +173,52 @@ impl Retention {
 
     /// What the job needs, the files that were sent with it, and the outputs that it may have stored
     /// without returning them.
-    async fn list_released_objects(&self, entry: &JobEntry) -> Result<Vec<Hash>, JobError> {
+    async fn list_released_objects(&self, entry: &JobEntry) -> Result<Vec<NamedObject>, JobError> {
         let description_hashes = Vec::from_iter(find_description_hash(entry));
         if let Err(JobError::UnknownObjects(_)) =
             self.check_tombstones(entry.spec.tenant, &description_hashes).await
         {
             return Ok(Vec::new());
         }
-        let objects = self.list_job_objects(entry, InputScope::All).await?;
-        let mut hashes: Vec<Hash> = objects.into_iter().map(|(hash, _)| hash).collect();
+        let mut objects = self.list_job_objects(entry, InputScope::All).await?;
         // A client also sends a file that has the bytes of a literal.
         match self.storage.load_any_job_graph(entry).await {
             Err(JobError::Lost(_)) => {}
-            graph => hashes.extend(graph?.objects()),
+            graph => objects.extend(
+                graph?.objects().iter().map(|hash| (*hash, DeletionStatus::UsedByJob(entry.id))),
+            ),
         }
         // A job that started again after a new suspect may have succeeded with other outputs.
         if self.get_faults().count() > 0
             || entry.end.as_ref().is_some_and(|end| end.state != EndState::Succeeded)
         {
-            hashes.extend(
-                self.list_known_outputs(entry)
-                    .await
-                    .log_error("list the outputs of a job")
-                    .unwrap_or_default(),
-            );
+            let outputs =
+                self.list_known_outputs(entry).await.log_error("list the outputs of a job");
+            let outputs = outputs.into_iter().flatten();
+            objects.extend(outputs.map(|hash| (hash, DeletionStatus::Result(entry.id))));
         }
-        Ok(hashes)
+        Ok(objects)
     }
 
-    /// What `hashes` reach, trees first, without the uploads among them.
+    /// What `objects` reach, trees first and without uploads, and what the results among them reach.
     async fn list_release_candidates(
         &self,
         tenant: TenantId,
-        hashes: &[Hash],
-    ) -> Result<Vec<Hash>, JobError> {
+        objects: Vec<NamedObject>,
+    ) -> Result<(Vec<Hash>, Set<Hash>), JobError> {
+        let (mut results, mut inputs) = (Vec::new(), Vec::new());
+        for (hash, reason) in objects {
+            match reason {
+                DeletionStatus::Result(_) => results.push(hash),
+                _ => inputs.push(hash),
+            }
+        }
         let mut reached = ReachedObjects::new(tenant);
+        let mut objects = reached.add_candidates(self, &results).await?;
+        let outputs = reached.hashes.iter().copied().collect();
+        objects.extend(reached.add_candidates(self, &inputs).await?);
         let (mut uploads, mut trees) = (Set::default(), Set::default());
-        for object in reached.add_hashes(self, hashes).await? {
+        for object in objects {
             if object.state == GrantState::Uploaded {
                 uploads.insert(object.hash);
             } else if object.get_location().handle.kind == Kind::Tree {
@@ -214,13 +227,14 @@ impl Retention {
         }
         reached.hashes.retain(|hash| !uploads.contains(hash));
         reached.hashes.sort_by_key(|hash| !trees.contains(hash));
-        Ok(reached.hashes)
+        Ok((reached.hashes, outputs))
     }
 
     /// Removes the description of a submission that was refused, unless a job has the same one. If
     /// that fails, the sweep removes it.
     pub(crate) async fn discard_description(&self, tenant: TenantId, hash: Hash) {
-        let (node, purpose) = (self.clone(), Purpose::Release(Set::default()));
+        let (node, (jobs, outputs)) = (self.clone(), Default::default());
+        let purpose = Purpose::Release { jobs, outputs };
         let removal = async move { node.remove_objects(tenant, &purpose, &[hash]).await };
         tokio::time::timeout(DISCARD_TIMEOUT, self.run_detached(removal)).await.ok();
     }
@@ -232,11 +246,11 @@ impl Retention {
         candidates: &[Hash],
     ) -> Result<Verdict, JobError> {
         self.migrate_trees(tenant).await?;
-        if !matches!(purpose, Purpose::Release(_)) {
+        if !matches!(purpose, Purpose::Release { .. }) {
             self.index_roots(tenant).await.log_error("index the roots");
         }
         let mut jobs = Vec::new();
-        if let Purpose::Release(released_jobs) = purpose {
+        if let Purpose::Release { jobs: released_jobs, .. } = purpose {
             for job in released_jobs {
                 jobs.extend((!self.control.is_job_released(tenant, *job)?).then_some(*job));
             }

@@ -2,10 +2,11 @@
 
 use super::{DeletionStatus, Retention, create_unavailable_error};
 use crate::logging::LogError;
+use crate::storage::ObjectStatus;
 use crate::types::{Answer, JobError, list_needed_objects, list_outputs};
 use hashfold_control::{Attachment, JobEntry, Lookup, Root, TreeRoot};
 use hashfold_model::{GraphBuilder, Handle, Hash, Kind, Map, Outcome, Set, TenantId};
-use hashfold_replication::{Effort, GrantedObject, LocateError};
+use hashfold_replication::{Effort, GrantedObject};
 use hashfold_scheduler::mark_ancestors;
 use std::sync::Arc;
 
@@ -25,7 +26,9 @@ pub(super) struct ReachedObjects {
     /// They may be trees, and be stored by the time that another root names them.
     pub unread_hashes: Set<Hash>,
     /// Those that were unread because their record or their copies may be lost.
-    pub lost_hashes: Vec<Hash>,
+    lost_hashes: Vec<Hash>,
+    /// The lost objects for which every pack was searched.
+    searched_hashes: Set<Hash>,
 }
 
 impl ReachedObjects {
@@ -36,6 +39,7 @@ impl ReachedObjects {
             reasons: Map::default(),
             unread_hashes: Set::default(),
             lost_hashes: Vec::new(),
+            searched_hashes: Set::default(),
         }
     }
 
@@ -61,6 +65,37 @@ impl ReachedObjects {
         .await
     }
 
+    /// Restores the lost objects that were reached so far, since any may be a tree that a pack has, and
+    /// adds them. `None` if there is none.
+    pub async fn restore_lost_objects(
+        &mut self,
+        retention: &Retention,
+    ) -> Option<Result<Vec<GrantedObject>, JobError>> {
+        let mut hashes = std::mem::take(&mut self.lost_hashes);
+        hashes.retain(|hash| self.searched_hashes.insert(*hash));
+        let hash = hashes.first()?;
+        if retention.storage.restore_from_packs(self.tenant, hashes.clone()).await.has_failed {
+            return Some(Err(create_unavailable_error(format!(
+                "lost objects such as {hash} may contain these objects, and cannot be restored yet"
+            ))));
+        }
+        Some(self.add_hashes(retention, &hashes).await)
+    }
+
+    /// Like [`Self::add_hashes`], also through the lost trees that packs restore. A failed restoration
+    /// is no error, since full disks must not block the removal that frees them.
+    pub async fn add_candidates(
+        &mut self,
+        retention: &Retention,
+        hashes: &[Hash],
+    ) -> Result<Vec<GrantedObject>, JobError> {
+        let mut objects = self.add_hashes(retention, hashes).await?;
+        while let Some(result) = self.restore_lost_objects(retention).await {
+            objects.extend(result.log_error("list the entries of lost trees").unwrap_or_default());
+        }
+        Ok(objects)
+    }
+
     /// Returns the records that it read: those of the new `objects`, and of the trees that they
     /// reach. An object that is lost or not granted reaches nothing. After an error, whatever does not
     /// depend on the unreadable object is added.
@@ -74,22 +109,21 @@ impl ReachedObjects {
         let (mut granted_objects, mut unreadable_hashes) = (Vec::new(), Vec::new());
         while !level.is_empty() {
             let mut trees = Vec::new();
-            let results = retention.replication.read_grants(self.tenant, &level, false).await;
+            let results = retention.storage.read_grant_statuses(self.tenant, &level, false).await;
             for (hash, result) in std::mem::take(&mut level).into_iter().zip(results) {
                 match result {
-                    Ok(object) => {
+                    ObjectStatus::Readable(object) => {
                         trees.extend(
                             Some(object.get_location()).filter(|at| at.handle.kind == Kind::Tree),
                         );
                         granted_objects.push(object);
                     }
-                    Err(LocateError::Unavailable) => unreadable_hashes.push(hash),
-                    Err(_) => {
+                    ObjectStatus::Unreachable => unreadable_hashes.push(hash),
+                    ObjectStatus::Lost => {
                         self.unread_hashes.insert(hash);
-                        if retention.storage.may_have_lost_record(&hash) {
-                            self.lost_hashes.push(hash);
-                        }
+                        self.lost_hashes.push(hash);
                     }
+                    ObjectStatus::Absent(_) => _ = self.unread_hashes.insert(hash),
                 }
             }
             if trees.is_empty() {

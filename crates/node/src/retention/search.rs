@@ -4,27 +4,19 @@
 //! until each candidate is known to be needed. A later call reads only the roots that are new or
 //! unfinished.
 
+use super::decision::{Candidate, Decision, GrantSummary, Purpose, decide_removal};
 use super::index::PARTIAL_PIN;
 use super::roots::{
     InputScope, MAX_GROUP_OBJECT_COUNT, MAX_GROUP_ROOT_COUNT, NamedObject, ReachedObjects,
 };
 use super::{DeletionStatus, Retention, create_unavailable_error};
+use crate::storage::ObjectStatus;
 use crate::types::JobError;
+use hashfold_archive::CoveredObjects;
 use hashfold_control::{JobEntry, Root, RootSet, TreeRoot};
-use hashfold_model::{Hash, JobId, Kind, Map, Member, Set, TenantId};
-use hashfold_replication::{GrantState, LocateError, UNKNOWN_PIN};
+use hashfold_model::{Hash, JobId, Kind, Map, Set, TenantId};
+use hashfold_replication::{GrantState, GrantedObject, UNKNOWN_PIN};
 use std::collections::BTreeMap;
-
-/// What a removal gives up.
-pub(super) enum Purpose {
-    /// Uploads of at most `max_epoch`. A later one follows the deletion, so a delayed copy of the
-    /// request cannot remove it. Without `is_recursive`, the entries of a tree become uploads.
-    Deletion { max_epoch: u64, is_recursive: bool },
-    /// These jobs with their inputs, and no upload.
-    Release(Set<JobId>),
-    /// These inputs, and no job or upload. It spares what unfinished jobs have stored so far.
-    Sweep { inputs: Set<Hash> },
-}
 
 #[derive(Default)]
 pub(super) struct Verdict {
@@ -46,8 +38,6 @@ pub(super) struct RootSearch<'a> {
     /// The candidates that their own upload does not keep.
     given_up_trees: Set<Hash>,
     needed: ReachedObjects,
-    /// The lost objects for which every pack was searched.
-    searched_hashes: Set<Hash>,
     /// Each root that was read, whether it was an unfinished job then, and what went wrong.
     examined_roots: Map<(Root, bool), Option<JobError>>,
 }
@@ -65,7 +55,6 @@ impl<'a> RootSearch<'a> {
             lost_epochs,
             given_up_trees,
             needed,
-            searched_hashes: Set::default(),
             examined_roots,
         }
     }
@@ -79,78 +68,56 @@ impl<'a> RootSearch<'a> {
         // Before the records, so that they have the pins of every root that counts as indexed.
         let status = retention.control.get_retention_status(tenant);
         let (mut verdict, mut objects) = (Verdict::default(), Vec::new());
-        for (hash, result) in
-            candidates.iter().zip(retention.replication.read_grants(tenant, candidates, true).await)
-        {
-            let object = match result {
-                Ok(object) => object,
-                Err(LocateError::Unavailable) => {
-                    return Err(create_unavailable_error(format!(
-                        "the record of object {hash} is unreachable"
-                    )));
-                }
-                Err(_) => {
-                    verdict.statuses.insert(*hash, DeletionStatus::NotFound);
-                    if self.needs_tombstone_while_absent(hash) {
-                        verdict.removable_hashes.push(*hash);
-                    }
+        let statuses = retention.storage.read_grant_statuses(tenant, candidates, true).await;
+        let packed_objects = self.find_packed_candidates(candidates).await?;
+        let mut pinned_hashes = BTreeMap::<u64, Vec<Hash>>::new();
+        for (hash, object_status) in candidates.iter().copied().zip(&statuses) {
+            let logged_upload = retention.control.read_logged_upload(tenant, hash)?;
+            let candidate = Candidate {
+                hash,
+                status: object_status.map(|object| self.summarize_grant(object)),
+                tombstone: retention.control.read_tombstone(tenant, hash)?,
+                is_listed_as_upload: logged_upload
+                    .map(|_| true)
+                    .or(packed_objects.get(&hash).copied()),
+            };
+            let object = match object_status {
+                ObjectStatus::Readable(object) => Some(object),
+                _ => None,
+            };
+            let decision = decide_removal(self.purpose, self.initial_epoch, &candidate);
+            let deletion_status = match (object, decision) {
+                (None, _) => DeletionStatus::NotFound,
+                (_, Decision::Keep) => DeletionStatus::UploadedLater,
+                _ => DeletionStatus::Deleted,
+            };
+            verdict.statuses.insert(hash, deletion_status);
+            let epoch = object.and_then(|object| object.get_grant().get_latest_epoch());
+            verdict.future_epochs.extend(epoch.filter(|e| *e > status.epoch).map(|e| (hash, e)));
+            match decision {
+                Decision::Keep => continue,
+                Decision::Remove => {}
+                Decision::Fence => {
+                    verdict.removable_hashes.push(hash);
                     continue;
                 }
-            };
-            let future_epoch = object.get_grant().get_latest_epoch().filter(|e| *e > status.epoch);
-            verdict.future_epochs.extend(future_epoch.map(|epoch| (*hash, epoch)));
-            let is_given_up = match *self.purpose {
-                Purpose::Release(_) | Purpose::Sweep { .. }
-                    if object.may_be_upload(retention.storage.may_have_lost_record(hash)) =>
-                {
-                    false
+                Decision::Unavailable(cause) => {
+                    return Err(create_unavailable_error(format!("object {hash}: {cause}")));
                 }
-                Purpose::Sweep { ref inputs } => {
-                    object.is_complete
-                        && (object.state == GrantState::HeldForRoot || inputs.contains(hash))
-                }
-                Purpose::Release(_) if !object.is_complete => {
-                    let message =
-                        format!("an upload of object {hash} may be on nodes that are down");
-                    return Err(create_unavailable_error(message));
-                }
-                Purpose::Release(_) => true,
-                // A tree's later upload is a root, which keeps it.
-                Purpose::Deletion { .. } if object.get_location().handle.kind == Kind::Tree => true,
-                Purpose::Deletion { max_epoch, .. }
-                    if object.get_grant().get_sending_epoch()
-                        > Some(self.get_max_deletable_epoch(hash, max_epoch)) =>
-                {
-                    false
-                }
-                Purpose::Deletion { max_epoch, .. }
-                    if !object.is_complete && max_epoch < self.initial_epoch =>
-                {
-                    let message =
-                        format!("a later upload of object {hash} may be on nodes that are down");
-                    return Err(create_unavailable_error(message));
-                }
-                Purpose::Deletion { .. } => true,
-            };
-            let status =
-                if is_given_up { DeletionStatus::Deleted } else { DeletionStatus::UploadedLater };
-            verdict.statuses.insert(*hash, status);
-            if is_given_up && object.get_location().handle.kind == Kind::Tree {
-                self.given_up_trees.insert(*hash);
             }
-            objects.extend(is_given_up.then_some(object));
+            if object.is_none_or(|object| object.get_location().handle.kind == Kind::Tree) {
+                self.given_up_trees.insert(hash);
+            }
+            // A record that was written again after its loss lacks the pins of earlier roots.
+            let pinned =
+                object.filter(|o| o.is_complete && !retention.storage.may_have_lost_record(&hash));
+            let pins = pinned.map_or(&[UNKNOWN_PIN][..], |object| &object.get_grant().pins);
+            pins.iter().for_each(|pin| pinned_hashes.entry(*pin).or_default().push(hash));
+            objects.push((hash, object.map_or(0, GrantedObject::get_stored_bytes)));
         }
 
         for object in retention.list_provisional_charges(tenant)? {
             self.needed.insert_object(object);
-        }
-        let mut pinned_hashes = BTreeMap::<u64, Vec<Hash>>::new();
-        for object in &objects {
-            // A record that was written again after its loss lacks the pins of earlier roots.
-            let has_all_pins =
-                object.is_complete && !retention.storage.may_have_lost_record(&object.hash);
-            let pins = if has_all_pins { &object.get_grant().pins[..] } else { &[UNKNOWN_PIN] };
-            pins.iter().for_each(|pin| pinned_hashes.entry(*pin).or_default().push(object.hash));
         }
         let mut doubts = Vec::new();
         for (pin, hashes) in pinned_hashes {
@@ -160,7 +127,7 @@ impl<'a> RootSearch<'a> {
             };
             doubts.extend(self.examine_roots(&roots, hashes).await?);
         }
-        let hashes = Vec::from_iter(objects.iter().map(|object| object.hash));
+        let hashes = Vec::from_iter(objects.iter().map(|(hash, _)| *hash));
         let mut unpinned_roots = status.list_unindexed_roots();
         unpinned_roots.add_roots(&retention.control.read_pin_roots(tenant, PARTIAL_PIN)?);
         doubts.extend(self.examine_roots(&unpinned_roots, hashes.clone()).await?);
@@ -174,52 +141,49 @@ impl<'a> RootSearch<'a> {
             }
         }
 
-        for object in &objects {
-            if let Some(reason) = self.needed.reasons.get(&object.hash) {
-                verdict.statuses.insert(object.hash, *reason);
+        for (hash, size_bytes) in objects {
+            if let Some(reason) = self.needed.reasons.get(&hash) {
+                verdict.statuses.insert(hash, *reason);
             } else {
-                verdict.removable_hashes.push(object.hash);
-                verdict.removable_bytes += object.get_stored_bytes();
+                verdict.removable_hashes.push(hash);
+                verdict.removable_bytes += size_bytes;
             }
         }
         Ok(verdict)
     }
 
-    /// The latest upload of `hash` that a deletion gives up. Once `max_epoch` has ended, another
-    /// attempt may have been confirmed, and an upload of a lost epoch may have followed it.
-    fn get_max_deletable_epoch(&self, hash: &Hash, max_epoch: u64) -> u64 {
-        match self.lost_epochs.get(hash) {
-            Some(lost_epoch) if max_epoch >= self.initial_epoch => max_epoch.max(*lost_epoch),
-            _ => max_epoch,
+    fn summarize_grant(&self, object: &GrantedObject) -> GrantSummary {
+        let was_record_lost = self.retention.storage.may_have_lost_record(&object.hash);
+        GrantSummary {
+            is_tree: object.get_location().handle.kind == Kind::Tree,
+            is_input: object.state == GrantState::Input,
+            may_be_upload: object.may_be_upload(was_record_lost),
+            is_complete: object.is_complete,
+            sending_epoch: object.get_grant().get_sending_epoch(),
+            lost_epoch: self.lost_epochs.get(&object.hash).copied(),
         }
     }
 
-    /// Whether a silent node may have the record of a failed upload, which this deletion must revoke.
-    /// No root needs an absent object, unless its record was lost and a pack can restore it.
-    fn needs_tombstone_while_absent(&self, hash: &Hash) -> bool {
-        let (retention, position) = (self.retention, hash.get_prefix());
-        // A member that is down stops being a candidate once it is repaired, but keeps its records.
-        let is_silent =
-            |member: &Member| !member.is_up || !retention.transport.is_reachable(member.index);
-        matches!(self.purpose, Purpose::Deletion { .. })
-            && retention.get_view().members().iter().any(is_silent)
-            && retention.maintenance.find_losses().is_some_and(|losses| !losses.was_lost(position))
+    /// Only the manifests of packs show whether a lost record had an upload. A deletion takes it anyway.
+    async fn find_packed_candidates(
+        &self,
+        candidates: &[Hash],
+    ) -> Result<CoveredObjects, JobError> {
+        if let Purpose::Deletion { .. } = self.purpose {
+            return Ok(CoveredObjects::new());
+        }
+        let (storage, mut hashes) = (&self.retention.storage, candidates.to_vec());
+        hashes.retain(|hash| storage.may_have_lost_record(hash));
+        storage.find_packed_objects(self.tenant, &hashes).await
     }
 
     /// Restores and reads the roots' lost objects, until all `candidates` are needed. Any of them may
     /// be a tree that a pack has, and a tombstone would keep that pack from restoring its entry.
     async fn restore_needed_objects(&mut self, candidates: &[Hash]) -> Result<(), JobError> {
-        while candidates.iter().any(|hash| !self.needed.reasons.contains_key(hash)) {
-            let mut hashes = std::mem::take(&mut self.needed.lost_hashes);
-            hashes.retain(|hash| self.searched_hashes.insert(*hash));
-            let Some(hash) = hashes.first() else { break };
-            let restoring = self.retention.storage.restore_from_packs(self.tenant, hashes.clone());
-            if restoring.await.has_failed {
-                return Err(create_unavailable_error(format!(
-                    "lost objects such as {hash} may contain these objects, and cannot be restored yet"
-                )));
-            }
-            self.needed.add_hashes(self.retention, &hashes).await?;
+        while candidates.iter().any(|hash| !self.needed.reasons.contains_key(hash))
+            && let Some(result) = self.needed.restore_lost_objects(self.retention).await
+        {
+            result?;
         }
         Ok(())
     }
@@ -254,7 +218,9 @@ impl<'a> RootSearch<'a> {
                 if !self.examined_roots.contains_key(&key) {
                     objects.extend(self.retention.find_root_report(self.tenant, root)?);
                     let listing = match (&job, self.purpose) {
-                        (Some(entry), Purpose::Release(jobs)) if jobs.contains(&entry.id) => {
+                        (Some(entry), Purpose::Release { jobs, .. })
+                            if jobs.contains(&entry.id) =>
+                        {
                             continue;
                         }
                         (Some(entry), _) => (self.list_kept_objects(entry).await)
@@ -299,7 +265,7 @@ impl<'a> RootSearch<'a> {
             self.retention.read_retained_trees(self.tenant, root)?;
         let is_given_up = match *self.purpose {
             Purpose::Deletion { max_epoch, .. } => epoch <= max_epoch,
-            Purpose::Release(_) | Purpose::Sweep { .. } => is_input,
+            Purpose::Release { .. } | Purpose::Sweep { .. } => is_input,
         };
         trees.retain(|tree| !(is_given_up && self.given_up_trees.contains(tree)));
         // Among the candidates, only a tree that was uploaded after the deletion gets this status.

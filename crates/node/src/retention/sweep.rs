@@ -6,10 +6,10 @@
 //! object depends on it.
 
 use super::Retention;
+use super::decision::Purpose;
 use super::index::REPORT_PIN;
 use super::maintenance::select_maintainer;
 use super::removal::MAX_REMOVAL_OBJECT_COUNT;
-use super::search::Purpose;
 use crate::logging::LogError;
 use crate::rpc::{CALL_TIMEOUT, ReportUnusedObjects};
 use crate::types::JobError;
@@ -54,7 +54,10 @@ impl PinCache<'_> {
     fn is_accounted_for(&mut self, object: &GrantedObject) -> Result<bool, JobError> {
         let (grant, was_record_lost) =
             (object.get_grant(), self.retention.storage.was_record_lost(&object.hash));
-        if object.may_be_upload(was_record_lost) || grant.pins.contains(&REPORT_PIN) {
+        if object.may_be_upload(was_record_lost)
+            || grant.pins.contains(&REPORT_PIN)
+            || self.retention.control.read_logged_upload(grant.tenant, object.hash)?.is_some()
+        {
             return Ok(true);
         }
         // Its pins may be from before its removal.

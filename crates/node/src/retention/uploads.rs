@@ -16,7 +16,7 @@ use hashfold_replication::{
 };
 
 /// Bounds a log entry.
-const MAX_ROOT_TREE_COUNT: usize = 65_536;
+const MAX_ENTRY_HASH_COUNT: usize = 65_536;
 
 /// Who sends objects, and for how long.
 #[derive(Clone, Copy, Debug)]
@@ -47,6 +47,15 @@ impl Uploader {
 
 fn is_tree(object: &GrantedObject) -> bool {
     object.get_location().handle.kind == Kind::Tree
+}
+
+/// Whether the object is a blob that a job has stored. The log has every uploaded tree, as a root.
+fn is_shared_blob(object: &GrantedObject) -> bool {
+    !is_tree(object) && object.is_held_for_job()
+}
+
+fn list_shared_blobs(objects: &[GrantedObject]) -> Vec<Hash> {
+    objects.iter().filter(|object| is_shared_blob(object)).map(|blob| blob.hash).collect()
 }
 
 fn convert_error(error: impl std::fmt::Display) -> StoreError {
@@ -153,8 +162,45 @@ impl Retention {
         Ok(())
     }
 
-    /// Grants those of `blobs` again that a removal may have revoked because it missed their upload.
     async fn confirm_upload(
+        &self,
+        uploader: Uploader,
+        guard: RemovalGuard,
+        blobs: &[Handle],
+    ) -> Result<(), StoreError> {
+        let logging = async {
+            if uploader.is_input {
+                return Ok(());
+            }
+            let hashes = Vec::from_iter(blobs.iter().map(|blob| blob.hash));
+            let results = self.replication.read_grants(guard.tenant, &hashes, false).await;
+            let shared = (hashes.into_iter().zip(results))
+                .filter(|(_, result)| result.as_ref().map_or(true, is_shared_blob));
+            self.log_uploads(guard, shared.map(|(hash, _)| hash).collect()).await
+        };
+        let (renewal, logging) =
+            tokio::join!(biased; self.renew_announced_blobs(uploader, guard, blobs), logging);
+        renewal.and(logging.map_err(convert_error))
+    }
+
+    /// Logs the upload of blobs that a job has stored too. Their packs may list them as inputs or
+    /// results, which a release would remove after the loss of their records.
+    async fn log_uploads(
+        &self,
+        RemovalGuard { tenant, epoch }: RemovalGuard,
+        mut hashes: Vec<Hash>,
+    ) -> Result<(), JobError> {
+        hashes
+            .retain(|hash| !matches!(self.control.read_logged_upload(tenant, *hash), Ok(Some(_))));
+        for hashes in hashes.chunks(MAX_ENTRY_HASH_COUNT) {
+            let command = RetentionCommand::AddUploads { epoch, hashes: hashes.to_vec() };
+            self.control.propose(Command::Retention(tenant, command)).await?;
+        }
+        Ok(())
+    }
+
+    /// Grants those of `blobs` again that a removal may have revoked because it missed their upload.
+    async fn renew_announced_blobs(
         &self,
         uploader: Uploader,
         mut guard: RemovalGuard,
@@ -256,11 +302,16 @@ impl Retention {
         guarded_hashes: &[Hash],
     ) -> Result<(), JobError> {
         let (tenant, epoch) = (guard.tenant, guard.epoch);
-        for trees in trees.chunks(MAX_ROOT_TREE_COUNT) {
+        for trees in trees.chunks(MAX_ENTRY_HASH_COUNT) {
             let root = TreeRoot { epoch, is_input: uploader.is_input, trees: trees.to_vec() };
             let command = RetentionCommand::AddTrees(root);
-            self.propose_root(guard, guarded_hashes, vec![Command::Retention(tenant, command)])
-                .await??;
+            self.propose_root(
+                guard,
+                guarded_hashes,
+                None,
+                vec![Command::Retention(tenant, command)],
+            )
+            .await??;
         }
         let mut objects = Vec::new();
         for (hash, result) in
@@ -294,7 +345,7 @@ impl Retention {
         let (mut uploaded_hashes, epoch) =
             tokio::join!(biased; finding, self.read_removal_epoch(tenant));
         let epoch = epoch?;
-        if !uploader.is_input && epoch > 0 && !uploaded_hashes.is_empty() {
+        if !uploader.is_input && !uploaded_hashes.is_empty() {
             self.renew_uploads(RemovalGuard { tenant, epoch }, &mut uploaded_hashes).await?;
         }
         for hash in self.check_removals(guard, hashes).await?.announced_hashes {
@@ -314,6 +365,8 @@ impl Retention {
         let results = self.replication.read_grants(tenant, &listed_hashes, false).await;
         let mut objects = Vec::from_iter(results.into_iter().flatten());
         hashes.extend(objects.iter().map(|object| object.hash));
+        // An earlier attempt may have failed between its grant and its log entry.
+        self.log_uploads(guard, list_shared_blobs(&objects)).await?;
         objects.retain(|object| {
             object.state != GrantState::Uploaded
                 || object.get_grant().get_sending_epoch() < Some(epoch)
@@ -341,6 +394,7 @@ impl Retention {
         guarded_hashes: &[Hash],
     ) -> Result<(), JobError> {
         let (trees, blobs): (Vec<_>, Vec<_>) = objects.into_iter().partition(is_tree);
+        self.log_uploads(guard, list_shared_blobs(&blobs)).await?;
         let result = self.replication.extend_grants(blobs, &Grant::for_upload(tenant, epoch)).await;
         result.map_err(super::create_unavailable_error)?;
         let trees = Vec::from_iter(trees.iter().map(|tree| tree.hash));

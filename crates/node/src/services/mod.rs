@@ -18,10 +18,13 @@ pub(crate) use parts::PendingParts;
 
 use crate::component::Component;
 use crate::options::NodeOptions;
+use crate::types::JobSettings;
 use hashfold_archive::{Archive, ArchiveOptions};
-use hashfold_control::{Control, ControlError, Faults};
-use hashfold_model::{ClusterView, Engine, NodeIndex, TenantId};
-use hashfold_replication::{FaultReporter, ReadBarrier, Replication, ReplicationOptions};
+use hashfold_control::{Control, ControlError, Faults, JobEntry};
+use hashfold_model::{ClusterView, Engine, JobId, NodeIndex, TenantId};
+use hashfold_replication::{
+    FaultReporter, FencingToken, ReadBarrier, Replication, ReplicationOptions,
+};
 use hashfold_store::{Disk, ObjectStore, ObjectStoreOptions};
 use hashfold_transport::{Tasks, Transport, watch};
 use logged_state::{LoggedDrainMark, LoggedTombstones};
@@ -194,6 +197,21 @@ impl Services {
     /// The number of the tenant's removals that this node knows to have ended.
     pub(crate) fn get_closed_epoch(&self, tenant: TenantId) -> u64 {
         self.control.get_retention_status(tenant).get_closed_epoch()
+    }
+
+    /// The token for everything that is stored or restored for `job`. Its epoch precedes every removal
+    /// that begins after the job's end, so no late write of the job undoes one.
+    pub(crate) fn read_fencing_token(&self, tenant: TenantId, job: JobId) -> FencingToken {
+        // Read first: if the job has not ended afterwards, it had not in this epoch.
+        let current_epoch = self.get_closed_epoch(tenant);
+        let epoch = match self.control.get_job(job) {
+            Ok(None | Some(JobEntry { end: None, .. })) => current_epoch,
+            Ok(Some(entry)) if entry.spec.tenant == tenant => {
+                JobSettings::from_entry(&entry).options.removal_epoch
+            }
+            _ => 0,
+        };
+        FencingToken { tenant, epoch }
     }
 
     pub(crate) fn get_faults(&self) -> Arc<Faults> {

@@ -7,7 +7,9 @@ use crate::types::JobError;
 use bytes::Bytes;
 use futures::future::join_all;
 use hashfold_control::{Attachment, JobEntry, MAX_INLINE_BYTES};
-use hashfold_model::{Graph, GraphError, GraphSize, Handle, Hash, Location, Object, TenantId};
+use hashfold_model::{
+    Graph, GraphError, GraphSize, Handle, Hash, JobId, Location, Object, TenantId,
+};
 use hashfold_replication::{Grant, TransferMeter};
 use hashfold_store::is_large_blob;
 use std::{sync::Arc, time::Duration};
@@ -35,6 +37,7 @@ impl Storage {
     pub(crate) async fn store_attachment(
         &self,
         tenant: TenantId,
+        job: JobId,
         bytes: Bytes,
     ) -> Result<Attachment, JobError> {
         if bytes.len() <= MAX_INLINE_BYTES {
@@ -42,7 +45,7 @@ impl Storage {
         }
         let object = self.tasks.run_blocking(move || Object::from_blob(bytes)).await;
         let handle = object.handle();
-        let grant = Grant::for_root(tenant, self.get_closed_epoch(tenant));
+        let grant = self.read_fencing_token(tenant, job).create_root_grant();
         if !self.delegate_attachment(&grant, &object).await {
             self.replicate_attachment(&grant, object).await?;
         }
@@ -196,7 +199,6 @@ impl Storage {
         let attachment = &entry.spec.description;
         let mut result = self.load_attachment(attachment).await;
         if let (Err(_), Attachment::Stored(handle)) = (&result, attachment) {
-            // A release may have removed it meanwhile, and nothing would remove it again.
             let (tenant, hashes) = (entry.spec.tenant, [handle.hash]);
             if self.control.is_job_released(tenant, entry.id)?
                 && !self.replication.find_deleted_objects(tenant, &hashes).await.is_empty()

@@ -14,18 +14,6 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 const RESTORATION_RETRY_INTERVAL: Duration = Duration::from_secs(3600);
 
 impl Storage {
-    /// Whether all holders of the record of `key` were lost at some time.
-    pub(crate) fn was_record_lost(&self, key: &Hash) -> bool {
-        self.maintenance.find_losses().is_some_and(|losses| losses.was_lost(key.get_prefix()))
-    }
-
-    /// Like [`Self::was_record_lost`], but also true before the repair ends, and while the losses are
-    /// unknown.
-    pub(crate) fn may_have_lost_record(&self, key: &Hash) -> bool {
-        let (losses, position) = (self.maintenance.find_losses(), key.get_prefix());
-        losses.is_none_or(|losses| losses.was_lost(position) || losses.is_newly_lost(position))
-    }
-
     /// Those of `hashes` that have no copy left, or no record in a segment that was lost. A pack
     /// may still have them. Silence of a node that could have either proves nothing.
     pub async fn find_lost_objects(&self, hashes: &[Hash]) -> Set<Hash> {

@@ -4,14 +4,17 @@ mod attachments;
 mod downloads;
 mod graph_limits;
 mod job_inputs;
+mod locate;
 mod lost_objects;
 mod paid_steps;
+mod policy;
 mod queries;
 mod recent_inputs;
 mod restore;
 mod version_1_deletions;
 
 pub(crate) use attachments::Description;
+pub use locate::ObjectStatus;
 
 use crate::component::{Component, deref_to_services};
 use crate::maintenance::Maintenance;

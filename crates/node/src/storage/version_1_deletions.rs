@@ -7,16 +7,17 @@ use super::Storage;
 use crate::logging::LogError;
 use crate::types::{JobError, JobSettings, list_needed_objects, list_outputs, list_stored_objects};
 use hashfold_control::{Attachment, JobEntry, Lookup};
-use hashfold_model::{Hash, Set};
+use hashfold_model::{Hash, JobId, Set};
 use hashfold_scheduler::mark_ancestors;
 
 impl Storage {
     /// Those of `hashes`, which may be inputs of the job, that no such deletion can have taken.
     pub(crate) async fn omit_version_1_deletions(
         &self,
-        entry: &JobEntry,
+        job: JobId,
         mut hashes: Vec<Hash>,
     ) -> Vec<Hash> {
+        let Ok(Some(entry)) = &self.control.get_job(job) else { return Vec::new() };
         let tenant = entry.spec.tenant;
         if hashes.is_empty()
             || entry.end.is_none()
@@ -31,7 +32,9 @@ impl Storage {
             let mut grants = self.replication.read_grants(tenant, &hashes, true).await.into_iter();
             hashes.retain(|hash| {
                 let grant = grants.next().and_then(Result::ok);
-                grant.is_some() || kept_hashes.contains(hash)
+                grant.is_some()
+                    || kept_hashes.contains(hash)
+                    || matches!(entry.spec.description, Attachment::Stored(d) if d.hash == *hash)
             });
         }
         hashes
@@ -41,10 +44,8 @@ impl Storage {
     async fn list_published_inputs(&self, entry: &JobEntry) -> Result<(Set<Hash>, bool), JobError> {
         let attachment = &entry.spec.description;
         let mut bytes = self.load_attachment(attachment).await;
-        if let (Err(_), Attachment::Stored(handle)) = (&bytes, attachment)
-            && !self.control.is_job_released(entry.spec.tenant, entry.id)?
-        {
-            self.restore_with_grant(entry, &[handle.hash], true).await;
+        if let (Err(_), Attachment::Stored(handle)) = (&bytes, attachment) {
+            self.restore_packed_objects(entry, &[handle.hash]).await;
             bytes = self.load_attachment(attachment).await;
         }
         let description = self.hash_description(self.decode_admitted_description(&bytes?)?).await;

@@ -8,8 +8,8 @@ use crate::rpc::{CALL_TIMEOUT, ReportSteps};
 use crate::services::Hold;
 use futures::future::{FutureExt, OptionFuture, join_all};
 use hashfold_model::{
-    Claim, Cost, Evidence, Handle, Hash, Kind, Limits, Location, NodeIndex, NodeList, Origin,
-    Outcome, StepRecord, TenantId, Witness, rules,
+    Claim, Cost, Evidence, Handle, Hash, JobId, Kind, Limits, Location, NodeIndex, NodeList,
+    Origin, Outcome, StepRecord, TenantId, Witness, rules,
 };
 use hashfold_scheduler::{
     Binding, Charge, ExecutionMode, FinishedStep, ProducedValue, Report, RunId, StepReport,
@@ -36,8 +36,8 @@ pub(super) struct CompletedStep {
     /// It has failed, or spends a budget.
     pub may_stop_run: bool,
     mode: ExecutionMode,
-    /// The tenant that the value will be returned to.
-    recipient: Option<TenantId>,
+    /// The job that will return the value, with its tenant.
+    recipient: Option<(TenantId, JobId)>,
     /// Set for a described step whose resolved key is its computation hash.
     origin: Option<Origin>,
     /// Written with the execution, which spares the coordinator a write to three replicas. It is
@@ -127,7 +127,7 @@ impl CompletedStep {
             provisional_run: (!task.run.confirmation.initialized()).then(|| task.run.clone()),
             may_stop_run: outcome.get_value().is_none() || context.budget.is_some(),
             mode: task.mode,
-            recipient: task.is_returned.then_some(context.tenant),
+            recipient: task.is_returned.then_some((context.tenant, context.job)),
             origin: is_described.then_some(Origin::new(context.tenant, context.job, true)),
             claim: None,
             marker: None,
@@ -293,22 +293,24 @@ impl Worker {
         steps: &[CompletedStep],
         confirmation: impl Future<Output = bool> + Clone,
     ) -> Vec<usize> {
-        let mut batches: BTreeMap<TenantId, (Vec<usize>, Vec<Location>)> = BTreeMap::new();
+        let mut batches: BTreeMap<(TenantId, JobId), (Vec<usize>, Vec<Location>)> = BTreeMap::new();
         for (index, step) in steps.iter().enumerate() {
-            if let (Some(tenant), Outcome::Value(handle)) = (step.recipient, step.finished.outcome)
+            if let (Some(recipient), Outcome::Value(handle)) =
+                (step.recipient, step.finished.outcome)
                 && handle.kind == Kind::Blob
                 && handle.size <= SMALL_OUTPUT_BYTES
                 && step.finished.holders.first() == Some(&self.index)
             {
-                let (indexes, locations) = batches.entry(tenant).or_default();
+                let (indexes, locations) = batches.entry(recipient).or_default();
                 indexes.push(index);
                 locations.push(Location { handle, holders: [self.index][..].into() });
             }
         }
         let confirmation = &confirmation;
-        let persist_batch = |(tenant, (indexes, locations)): (_, (Vec<usize>, _))| async move {
+        let persist_batch = |((tenant, job), (indexes, locations)): (_, (Vec<usize>, _))| async move {
+            let grant = self.read_fencing_token(tenant, job).create_root_grant();
             let results =
-                self.replication.persist_objects_if(tenant, locations, confirmation.clone()).await;
+                self.replication.persist_objects_if(grant, locations, confirmation.clone()).await;
             indexes
                 .into_iter()
                 .zip(results)

@@ -1,5 +1,6 @@
 //! Replacing disks by the runbook, and the state of a cluster after it has lost data.
 
+mod lost_grants;
 mod lost_roots;
 
 use crate::deletion::{create_directory, is_readable, put_objects};

@@ -1,5 +1,6 @@
 //! Releasing and expiring jobs, and the pins that make that cheap.
 
+mod late_writes;
 mod scope;
 
 use crate::deletion::{
@@ -9,6 +10,7 @@ use crate::harness::{Cluster, TENANT, create_step, parse_graph};
 use futures::future::join_all;
 use hashfold_model::{Hash, JobId, Object};
 use hashfold_node::{AnswerStatus, DeletionStatus, JobError, JobOptions, JobReport, Uploader};
+use hashfold_replication::FencingToken;
 use serde_json::{Value, json};
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
@@ -227,7 +229,7 @@ async fn a_description_that_was_restored_from_a_pack_is_removed_with_its_job() {
         (cluster.get_gateway(), Object::from_blob(parse_graph(&lines).encode()));
     let hash = description.handle().hash;
     assert!(is_readable(node, hash).await);
-    let grant = node.replication().create_restoration_grant(TENANT, false);
+    let grant = FencingToken { tenant: TENANT, epoch: 0 }.create_restoration_grant(true);
     node.replication()
         .restore_objects(&grant, vec![(description, hash.get_prefix())])
         .await

@@ -69,7 +69,7 @@ async fn destroy_holders(cluster: &mut Cluster, hash: Hash, other_hashes: &[Hash
     assert!(other_hashes.iter().any(|hash| count_copies(cluster, hash) == 0));
 }
 
-async fn count_readable_objects(cluster: &Cluster, hashes: &[Hash]) -> usize {
+pub async fn count_readable_objects(cluster: &Cluster, hashes: &[Hash]) -> usize {
     let reads = hashes.iter().map(|hash| is_readable(cluster.get_gateway(), *hash));
     join_all(reads).await.into_iter().filter(|is_readable| *is_readable).count()
 }

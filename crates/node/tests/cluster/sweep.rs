@@ -9,7 +9,7 @@ use crate::release::{send_inputs, wait_until_indexed};
 use hashfold_control::{Attachment, Command, Settlement};
 use hashfold_model::{Hash, JobId, Location, Object, StatementId};
 use hashfold_node::{JobOptions, NodeOptions};
-use hashfold_replication::Grant;
+use hashfold_replication::{FencingToken, Grant};
 use serde_json::Value;
 use std::time::Duration;
 use tokio::time::sleep;
@@ -84,7 +84,10 @@ async fn a_writer_whose_copies_were_collected_before_its_record_is_not_acknowled
         true
     };
     let location = Location { handle, holders: Default::default() };
-    let results = node.replication().persist_objects_if(TENANT, vec![location], stall).await;
+    let results = node
+        .replication()
+        .persist_objects_if(Grant::for_root(TENANT, 0), vec![location], stall)
+        .await;
     assert_eq!(results[0].is_ok(), count_copies(&cluster, &handle.hash) == 3, "{results:?}");
 }
 
@@ -150,8 +153,8 @@ async fn a_restored_object_counts_as_an_upload_only_if_its_record_does_not_retur
     let (node, unknown) = (cluster.get_gateway(), Object::from_blob("unknown"));
     let result = report.outputs[0].get_result().unwrap().hash;
     let location = node.replication().locate_objects(Some(TENANT), &[result]).await.remove(0);
-    node.replication().restore_records(TENANT, &[(location.unwrap(), 0)]).await.unwrap();
-    let grant = node.replication().create_restoration_grant(TENANT, false);
+    let grant = FencingToken { tenant: TENANT, epoch: 0 }.create_restoration_grant(true);
+    node.replication().restore_records(&[(location.unwrap(), 0, grant.clone())]).await.unwrap();
     node.replication().restore_objects(&grant, vec![(unknown.clone(), 0)]).await.unwrap();
 
     node.retention.release_job(TENANT, report.status.job).await.unwrap();

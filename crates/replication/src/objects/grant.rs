@@ -9,6 +9,33 @@ pub const UNKNOWN_PIN: u64 = 0;
 /// No tenant has this ID. Its revoked grant marks an object whose copies had no record.
 const ABANDONMENT_TENANT: TenantId = TenantId(u32::MAX);
 
+/// The last epoch in which a writer is known to have been entitled to its objects. Any later
+/// tombstone revokes what it writes, however late the write is.
+///
+/// Only a client's upload may take the current epoch. A job or a pack takes that of its log entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct FencingToken {
+    pub tenant: TenantId,
+    pub epoch: u64,
+}
+
+impl FencingToken {
+    /// The grant for a job's result, description or report.
+    pub fn create_root_grant(self) -> Grant {
+        Grant::for_root(self.tenant, self.epoch)
+    }
+
+    /// The grant for an object whose record is lost or unreachable. With `may_be_upload`, only a
+    /// deletion removes the object.
+    pub fn create_restoration_grant(self, may_be_upload: bool) -> Grant {
+        let (grant, epoch) = (Grant::for_pin(self.tenant, UNKNOWN_PIN), Some(self.epoch));
+        match may_be_upload {
+            true => Grant { restoration_epoch: epoch, ..grant },
+            false => Grant { root_epoch: epoch, ..grant },
+        }
+    }
+}
+
 /// Replicas keep the greatest of each epoch, and the union of the pins.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Grant {
@@ -85,18 +112,9 @@ impl Grant {
         Self { pins: [pin].into(), ..Self::new(tenant) }
     }
 
-    /// For an object whose record is lost or unreachable.
-    pub(crate) fn for_restoration(tenant: TenantId, epoch: u64) -> Self {
-        Self { restoration_epoch: Some(epoch), ..Self::for_pin(tenant, UNKNOWN_PIN) }
-    }
-
     /// Revoked from the start, like a deletion of format 1, so it needs no tombstone.
     pub(super) fn for_abandonment() -> Self {
         Self { version_1_counter: Some(1), ..Self::new(ABANDONMENT_TENANT) }
-    }
-
-    pub(crate) fn for_restored_description(tenant: TenantId, epoch: u64) -> Self {
-        Self { root_epoch: Some(epoch), ..Self::for_pin(tenant, UNKNOWN_PIN) }
     }
 
     /// When a client last sent the object, as an upload or as an input.
@@ -120,6 +138,11 @@ impl Grant {
         let has_other_epoch = self.get_sending_epoch().or(self.root_epoch).is_some()
             || self.version_1_counter.is_some();
         self.restoration_epoch >= Some(tombstone) && (was_record_lost || !has_other_epoch)
+    }
+
+    /// Whether the object is an input or is held for a root, besides any upload.
+    pub(crate) fn is_held_for_job(&self, tombstone: u64) -> bool {
+        self.input_epoch.max(self.root_epoch) >= Some(tombstone)
     }
 
     pub(super) fn get_state(&self, tombstone: u64) -> GrantState {

@@ -11,13 +11,14 @@ mod persist;
 mod quota;
 mod record;
 mod replicas;
+mod restore;
 mod stream;
 mod sweep;
 mod tombstones;
 mod upload;
 
 pub use collection::Collector;
-pub use grant::{Grant, GrantState, UNKNOWN_PIN};
+pub use grant::{FencingToken, Grant, GrantState, UNKNOWN_PIN};
 pub use quota::Accounts;
 pub use record::{ObjectRecord, Placement};
 pub use replicas::Offer;

@@ -2,7 +2,7 @@
 
 use super::replicas::Source;
 use super::upload::group_by_height;
-use super::{Grant, GrantState, ObjectRecord, Offer, Placement};
+use super::{FencingToken, Grant, GrantState, ObjectRecord, Offer, Placement};
 use crate::placement::SegmentCache;
 use crate::transfer::estimate_length;
 use crate::{LocateError, PersistError, TransferMeter, state::State};
@@ -153,14 +153,15 @@ impl State {
         replicas
     }
 
-    /// `objects` are reached from granted ones, so one without a grant has lost its record.
+    /// `objects` are reached from granted ones, so one without a grant has lost its record. The
+    /// root of its tree keeps it. Nothing here shows that it was stored again after a removal.
     async fn recover_grants(
         self: &Arc<Self>,
         tenant: TenantId,
         objects: &[Location],
         replicas: &mut [Replicas],
     ) {
-        let restored_grant = Grant::for_restoration(tenant, self.get_closed_epoch(tenant));
+        let restored_grant = FencingToken { tenant, epoch: 0 }.create_restoration_grant(false);
         let items = objects.iter().map(|object| object.handle.hash).zip(replicas);
         let doubtful = items.filter(|(hash, item)| {
             let state = item.recorded_grant.as_ref().zip(self.read_tombstone(tenant, *hash).ok());
@@ -175,9 +176,15 @@ impl State {
         for ((hash, item), result) in hashes.into_iter().zip(items).zip(results) {
             item.recorded_grant = match result {
                 Ok(record) => record.find_grant(tenant).cloned(),
+                Err(_) if self.read_tombstone(tenant, hash) == Ok(0) => {
+                    Some(restored_grant.clone())
+                }
                 // A removal has overtaken the caller.
-                Err(LocateError::NotFound) if self.read_tombstone(tenant, hash) != Ok(0) => None,
-                Err(_) => Some(restored_grant.clone()),
+                Err(LocateError::NotFound) => None,
+                Err(LocateError::Unavailable) => {
+                    item.holders = Err(PersistError::Unavailable);
+                    None
+                }
             };
         }
     }

@@ -1,7 +1,7 @@
 //! Stores uploaded objects that fit in memory.
 
 use super::{Grant, GrantState, ObjectRecord, Offer};
-use crate::{LocateError, StoreError, Unavailable, state::State};
+use crate::{LocateError, StoreError, state::State};
 use hashfold_model::{Handle, Hash, Kind, Location, Map, Object, Position, TenantId, Tree};
 use std::sync::Arc;
 use tokio::time::Instant;
@@ -101,23 +101,6 @@ impl State {
             }
         }
         Ok(())
-    }
-
-    pub async fn restore_records(
-        self: &Arc<Self>,
-        tenant: TenantId,
-        objects: &[(Location, Position)],
-    ) -> Result<(), Unavailable> {
-        let grant = Grant::for_restoration(tenant, self.get_closed_epoch(tenant));
-        let records = objects.iter().map(|(Location { handle, holders }, position)| {
-            let record = ObjectRecord::new(*handle, *position, holders.clone());
-            (handle.hash, record.with_grant(&grant))
-        });
-        let create_offer = |offset: usize| {
-            let (Location { handle, holders }, position) = objects[offset].clone();
-            Offer::from_nodes(handle, position, holders)
-        };
-        self.write_object_records(records.collect(), Instant::now(), create_offer).await
     }
 
     /// Syncs the replicas, and then the records with the tenant's grant.

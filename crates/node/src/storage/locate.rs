@@ -1,0 +1,92 @@
+//! Tells whether a tenant's object is readable, unreachable, lost or absent.
+
+use super::Storage;
+use hashfold_model::{Hash, Location, TenantId};
+use hashfold_replication::{GrantedObject, LocateError};
+
+/// What the records show of an object of one tenant.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ObjectStatus<T = Location> {
+    /// A record grants it. Only a read shows whether a holder still has the bytes.
+    Readable(T),
+    /// A node that has not answered may have a record that grants it.
+    Unreachable,
+    /// No record grants it, but a lost one may have. A pack may still have the object.
+    Lost,
+    Absent(AbsenceProof),
+}
+
+/// Only this module creates one, so no caller can mistake a loss for absence.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[cfg_attr(test, derive(Default))]
+pub struct AbsenceProof(());
+
+impl<T> ObjectStatus<T> {
+    fn from_result(result: Result<T, LocateError>, is_lost: impl FnOnce() -> bool) -> Self {
+        match result {
+            Ok(object) => Self::Readable(object),
+            Err(LocateError::Unavailable) => Self::Unreachable,
+            Err(LocateError::NotFound) if is_lost() => Self::Lost,
+            Err(LocateError::NotFound) => Self::Absent(AbsenceProof(())),
+        }
+    }
+
+    pub fn map<U>(&self, convert: impl FnOnce(&T) -> U) -> ObjectStatus<U> {
+        match self {
+            Self::Readable(object) => ObjectStatus::Readable(convert(object)),
+            Self::Unreachable => ObjectStatus::Unreachable,
+            Self::Lost => ObjectStatus::Lost,
+            Self::Absent(proof) => ObjectStatus::Absent(*proof),
+        }
+    }
+}
+
+impl Storage {
+    /// Reads the tenant's grants, and restores nothing. Only with `merges_replicas` can one be complete.
+    pub(crate) async fn read_grant_statuses(
+        &self,
+        tenant: TenantId,
+        hashes: &[Hash],
+        merges_replicas: bool,
+    ) -> Vec<ObjectStatus<GrantedObject>> {
+        let results = self.replication.read_grants(tenant, hashes, merges_replicas).await;
+        let create_status =
+            |(hash, result)| ObjectStatus::from_result(result, || self.may_have_lost_record(hash));
+        hashes.iter().zip(results).map(create_status).collect()
+    }
+
+    /// Locates objects of `tenant`, first restoring those whose record or replicas are unreachable.
+    pub async fn locate_or_restore_objects(
+        &self,
+        tenant: TenantId,
+        hashes: &[Hash],
+    ) -> Vec<Result<Location, LocateError>> {
+        let mut results = self.locate_in_parts(Some(tenant), hashes).await;
+        if !self.may_have_lost_replicas() {
+            return results;
+        }
+        let (view, losses) = (self.get_view(), self.maintenance.find_losses());
+        let may_lack_record = |hash: &Hash| {
+            let position = hash.get_prefix();
+            losses.as_ref().is_some_and(|l| l.was_lost(position) || l.is_unreachable(position))
+        };
+        let is_lost = |(hash, result): &(&Hash, &Result<Location, LocateError>)| match result {
+            Ok(location) => !location.holders.iter().any(|node| self.is_reachable(&view, *node)),
+            Err(error) => *error == LocateError::Unavailable || may_lack_record(hash),
+        };
+        let lost = hashes.iter().zip(&results).filter(is_lost);
+        let lost_hashes: Vec<Hash> = lost.map(|(hash, _)| *hash).collect();
+        if self.restore_from_recent_jobs(tenant, &lost_hashes).await {
+            results = self.locate_in_parts(Some(tenant), hashes).await;
+        }
+        // The empty disks of two holders do not show what the third has.
+        for (hash, result) in hashes.iter().zip(&mut results) {
+            let is_unreachable =
+                losses.as_ref().is_some_and(|l| l.is_unreachable(hash.get_prefix()));
+            if result.is_err() && is_unreachable {
+                *result = Err(LocateError::Unavailable);
+            }
+        }
+        results
+    }
+}
