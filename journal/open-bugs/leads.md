@@ -39,8 +39,6 @@ The independent tests saw these once, or found them by reading. Each needs a scr
   also blocks one to the same path on another server.
 - With `execute_twice`, a job takes about 38 s instead of 15 s to fail on full disks. The cause is not isolated.
   `is_waiting_for_disk_space` counts a check's executor.
-- A rolling backup of three nodes did not serve with one empty disk, probably for the cause of
-  [two empty disks among five](rolling-restore-with-two-empty-disks.md). The survey also cannot call an empty voter at a new address.
 - An arbitration does not repeat a third execution that was aborted.
 - `queue_output` can alternate between two failing holders. `full_disks.rs` never resets `step_failures`, and ignores workers that are down.
 - A resumed job can wait for graph memory on one node while others have room.
@@ -72,8 +70,6 @@ The independent tests saw these once, or found them by reading. Each needs a scr
 - Each upload of stored bytes picks a new position, and the earlier holders seem to keep their copies.
 - `upload` may skip a directory whose entry was once removed, was stored again, and then lost its record but not its last copy. It uses
   the confirmation that [misled `wait`](../bugs/wait-misses-entry-with-tombstone.md).
-- After a rolling restore, a node that is killed with its rollback markers and returns after `acknowledge-loss` causes a second loss
-  report (2 of 2 runs, cause not isolated).
 - With 1,500 lost epochs, 7 of 16 parallel deletions got 503 "removals overtook the request 256 times", and their retries succeeded.
   Deletions that share an `?epoch=` from before the first skip of lost epochs report `kept` until they use a new one.
 - In one of two runs, a node had not rejoined two moved nodes 40 s after a partition ended, while their retired old machines ran.

@@ -41,7 +41,9 @@ async fn attempt_task(
         None => TaskResult::Unchanged,
         Some(StateTask::Apply(entries)) => {
             let (applier, state, entries) = (shared.clone(), state.clone(), entries.clone());
-            shared.tasks.run_blocking(move || apply_entries(&applier, state, &entries)).await?
+            let apply = move || apply_entries(&applier, state, &entries);
+            let (state, results) = shared.tasks.run_blocking(apply).await?;
+            TaskResult::Applied(state, results)
         }
         Some(StateTask::Checkpoint) => {
             shared.table.sync_through(state.position.index).await?;
@@ -78,11 +80,11 @@ async fn complete_table(shared: &Arc<Shared>, state: &State) -> Result<(), Contr
     Ok(())
 }
 
-fn apply_entries(
+pub fn apply_entries(
     shared: &Shared,
     mut state: State,
     entries: &[Entry],
-) -> Result<TaskResult, ControlError> {
+) -> Result<(State, Vec<ProposalResult>), ControlError> {
     let mut results = Vec::new();
     for entry in entries {
         let decoded = shared.table.use_table(|table| match state.apply_entry(entry, table) {
@@ -94,5 +96,5 @@ fn apply_entries(
             ControlError::Storage(format!("entry {}: {error}", entry.position.index))
         })?);
     }
-    Ok(TaskResult::Applied(state, results))
+    Ok((state, results))
 }

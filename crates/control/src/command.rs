@@ -100,7 +100,7 @@ pub enum Command {
         tenant: TenantId,
         deletion_epoch: u64,
     },
-    /// A node proposes this for itself when its options differ from the view.
+    /// Only in entries before format 6.
     UpdateMember {
         node: NodeIndex,
         incarnation: u32,
@@ -157,6 +157,12 @@ pub enum Command {
     AdvertiseCapacity {
         node: NodeIndex,
         capacity: hashfold_model::Resources,
+    },
+    /// Rejected unless the member has this fencing token. A new address raises its `move_count`.
+    UpdateDescriptor {
+        disk: hashfold_model::DiskId,
+        move_count: u32,
+        descriptor: NodeDescriptor,
     },
 }
 

@@ -1,20 +1,20 @@
 //! The handle through which a node proposes commands and reads the replicated state.
 
-use crate::driver::{Input, Supervisor};
+use crate::driver::Input;
 use crate::entry::flatten_command;
 use crate::join::Joiner;
+use crate::lifecycle::{Lifecycle, Supervisor};
 use crate::log_file::{LogContents, LogFile};
 use crate::options::REQUEST_TIMEOUT;
 use crate::record::{
     Record, Records, Value, derive_job_key, derive_progress_key, derive_tenant_job_key,
 };
-use crate::rollback_markers::RollbackMarkers;
 use crate::shared::Shared;
 use crate::suspension::SuspendDetector;
 use crate::table::LocalTable;
 use crate::{
     Applied, Command, ControlError, ControlOptions, ControlStatus, Faults, JobEntry,
-    NodeDescriptor, Principal, Rejection, Tenant, Token, discovery, hash_token, snapshot,
+    NodeDescriptor, Principal, Rejection, Tenant, Token, hash_token, moves, restore, snapshot,
 };
 use futures::{StreamExt, TryStreamExt, stream};
 use hashfold_model::{ClusterView, DiskId, JobId, NodeIndex, TenantId, wire};
@@ -22,7 +22,6 @@ use hashfold_store::Disk;
 use hashfold_transport::{Tasks, Transport, watch};
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::timeout;
@@ -42,7 +41,7 @@ const MAX_COMMAND_BYTES: usize = 16 << 20;
 pub struct Control {
     pub(crate) shared: Arc<Shared>,
     pub(crate) lease_duration: Duration,
-    inputs: mpsc::Sender<Input>,
+    pub(crate) inputs: mpsc::Sender<Input>,
 }
 
 fn count_publications(command: &Command) -> usize {
@@ -74,49 +73,39 @@ impl Control {
         let (store_tasks, on_damage) = (tasks.clone(), wakeup.clone());
         let open_files = move || {
             let (log_file, mut contents) = LogFile::open(disk.clone(), local_index, &store_tasks)?;
-            let markers = RollbackMarkers::open(disk.clone())?;
             let table = LocalTable::open(disk, store_tasks, on_damage)?;
             if matches!(contents, LogContents::Empty(_)) && table.has_records() {
                 contents = LogContents::Damaged;
             }
-            Ok::<_, ControlError>((log_file, contents, table, markers))
+            Ok::<_, ControlError>((log_file, contents, table))
         };
-        let (log_file, contents, table, markers) = tasks.run_blocking(open_files).await?;
+        let (log_file, contents, table) = tasks.run_blocking(open_files).await?;
+        if let LogContents::Marked(saved, _) = &contents {
+            // Its members may call this address, and would announce theirs for the same indexes.
+            transport.exclude_cluster(saved.checkpoint.cluster_id);
+        }
         transport.set_addresses(options.peers.iter().cloned());
         let lease_duration = options.tuning.lease_duration;
         let detector = SuspendDetector::new(options.read_suspended_time, lease_duration);
-        let shared = Arc::new(Shared::new(
-            transport.clone(),
-            tasks.clone(),
-            table,
-            markers,
-            wakeup,
-            detector,
-        ));
+        let shared =
+            Arc::new(Shared::new(transport.clone(), tasks.clone(), table, wakeup, detector));
 
         let (sender, inputs) = mpsc::channel(INPUT_QUEUE_LENGTH);
         let is_disk_empty = matches!(contents, LogContents::Empty(_));
-        let joiner = Joiner::start(shared.clone(), sender.clone(), &options, is_disk_empty);
-        let (packets, observer) = (sender.clone(), joiner.clone());
+        let control = Self { shared: shared.clone(), lease_duration, inputs: sender.clone() };
+        let joiner = Joiner::start(control.clone(), &options, is_disk_empty);
+        let (packets, observer) = (sender, joiner.clone());
         transport.register(move |from, packet| {
             observer.record_member(from);
             let _ = packets.try_send(Input::Packet(from, packet));
             std::future::ready(())
         });
         snapshot::register_handlers(&shared);
-        crate::rollback::register_handlers(&shared);
-        discovery::register_handlers(&shared);
-        // The simulated network has no addresses.
-        if !tasks.is_simulated() {
-            let seeds = options.peers.iter().map(|(node, _)| *node).collect();
-            let address = options.descriptor.address.clone();
-            tasks.spawn(discovery::discover_addresses(shared.clone(), address, seeds));
-        }
+        moves::register_handlers(&control);
+        restore::register_handlers(&shared);
 
-        let control = Self { shared: shared.clone(), lease_duration, inputs: sender };
         tasks.spawn(control.clone().maintain_descriptor(options.descriptor.clone()));
         tasks.spawn(control.clone().report_unavailability());
-        tasks.spawn(control.clone().record_rollbacks());
         let supervisor = Supervisor { shared, options, log_file, joiner, inputs };
         let span = tracing::info_span!("control", node = local_index);
         transport.get_urgent_tasks().spawn(supervisor.run_incarnations(contents).instrument(span));
@@ -130,31 +119,34 @@ impl Control {
             self.wait_until_ready().await;
             view.mark_unchanged();
             let incarnation = self.get_status().incarnation;
-            let is_outdated = (self.shared.state.borrow().membership.members.get(&node))
-                .is_some_and(|known| {
-                    known.incarnation == incarnation && known.descriptor != descriptor
-                });
-            if is_outdated {
-                let descriptor = descriptor.clone();
-                let _ = self.propose(Command::UpdateMember { node, incarnation, descriptor }).await;
+            // A member with another address belongs to another machine.
+            let move_count = (self.shared.state.borrow().membership.members.get(&node))
+                .filter(|known| known.incarnation == incarnation && known.descriptor != descriptor)
+                .filter(|known| known.descriptor.address == descriptor.address)
+                .map(|known| known.move_count);
+            if let Some(move_count) = move_count {
+                let (disk, descriptor) = ((node, incarnation), descriptor.clone());
+                let _ =
+                    self.propose(Command::UpdateDescriptor { disk, move_count, descriptor }).await;
             } else if view.changed().await.is_err() {
                 return;
             }
         }
     }
 
-    /// Logs why a member does not serve, as long as that lasts.
+    /// Logs why the node does not serve, as long as that lasts.
     async fn report_unavailability(self) {
         let mut was_ready = true;
         loop {
             tokio::time::sleep(UNAVAILABILITY_CHECK_INTERVAL).await;
             let ControlStatus { is_ready, leader, applied_index, commit_index, .. } =
                 self.get_status();
-            if std::mem::replace(&mut was_ready, is_ready) || is_ready || applied_index == 0 {
+            if std::mem::replace(&mut was_ready, is_ready) || is_ready {
                 continue;
             }
-            if self.shared.is_rolled_back.load(Ordering::SeqCst) {
-                tracing::warn!("not serving: the data directory is an old copy");
+            let explanation = self.shared.lifecycle.lock().explain_unavailability();
+            if let Some(explanation) = explanation {
+                tracing::warn!("not serving: {explanation}");
             } else if let Some(leader) = leader {
                 tracing::warn!(leader, applied_index, commit_index, "not serving: catching up");
             } else {
@@ -173,7 +165,7 @@ impl Control {
     /// Whether the node has learned that it was removed or replaced. Its state then never changes, and
     /// may predate the removal.
     pub fn is_removed(&self) -> bool {
-        self.shared.is_removed.load(Ordering::SeqCst)
+        matches!(*self.shared.lifecycle.lock(), Lifecycle::Retired)
     }
 
     pub async fn wait_until_ready(&self) {

@@ -3,29 +3,23 @@
 //! It runs on the transport's urgent thread and never blocks: at most one log write and one table
 //! task are in flight, each on another thread.
 
-use crate::applier::{TaskResult, clear_table, run_task};
-use crate::consensus::{Consensus, ConsensusOptions, LogWrite, Packet, SavedState, Termination};
+use crate::applier::{TaskResult, run_task};
+use crate::consensus::{Consensus, Location, Packet, Termination};
 use crate::entry::Applicant;
-use crate::join::Joiner;
-use crate::log_file::{LogContents, LogFile};
-use crate::relocation::{RelocationCheck, list_stored_addresses};
-use crate::rollback::{Survey, report_lost_entries};
+use crate::log_file::LogFile;
 use crate::shared::{ControlStatus, LeaseStatus, Shared};
-use crate::snapshot::fetch_diverged_state;
-use crate::state::{Membership, State};
-use crate::{Applied, ControlOptions, Rejection};
+use crate::state::Membership;
+use crate::{Applied, Rejection};
 use bytes::Bytes;
 use futures::future::{BoxFuture, FutureExt, OptionFuture};
 use hashfold_model::{DiskId, Map, NodeIndex};
 use hashfold_transport::{Lane, Rpc};
-use rand::rngs::Xoshiro256PlusPlus;
-use rand::{RngExt, SeedableRng};
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep_until};
 
 /// Inputs handled between two rounds of output.
 const MAX_INPUT_BATCH_LENGTH: usize = 256;
@@ -36,6 +30,8 @@ pub enum Input {
     Packet(NodeIndex, Packet),
     Proposal(Bytes, ProposalReply),
     Applicant(Applicant),
+    /// Asks for [`Consensus::get_known_sync_count`].
+    SyncCountQuery(DiskId, oneshot::Sender<u64>),
 }
 
 impl Rpc for Packet {
@@ -44,221 +40,12 @@ impl Rpc for Packet {
     type Reply = ();
 }
 
-/// What outlives one incarnation of the node.
-pub struct Supervisor {
-    pub shared: Arc<Shared>,
-    pub options: ControlOptions,
-    pub log_file: LogFile,
-    pub joiner: Arc<Joiner>,
-    pub inputs: mpsc::Receiver<Input>,
-}
-
-impl Supervisor {
-    /// Runs one incarnation after another, until the node is removed from the cluster.
-    pub async fn run_incarnations(mut self, mut contents: LogContents) {
-        let mut random = Xoshiro256PlusPlus::seed_from_u64(self.options.seed);
-        loop {
-            let saved = match contents {
-                LogContents::Intact(saved) => saved,
-                LogContents::Empty(Some(nonce)) => {
-                    self.join_cluster(nonce, false, &mut random).await
-                }
-                LogContents::Empty(None) => {
-                    let nonce = random.random();
-                    // A founder that crashes before it is admitted must return as the same voter.
-                    self.log_file.save_disk_nonce(nonce).await;
-                    self.join_cluster(nonce, true, &mut random).await
-                }
-                LogContents::Damaged => {
-                    tracing::warn!("the control log is damaged or stale; joining with a new ID");
-                    self.join_cluster(random.random(), true, &mut random).await
-                }
-            };
-            self.shared.transport.set_cluster_id(saved.checkpoint.cluster_id);
-            self.shared.transport.set_incarnation(saved.incarnation);
-            // No other node has heard of a new cluster yet, so a crash before this loses nothing.
-            self.joiner.revoke_founding_permit().await;
-            let Some(next) = self.run_incarnation(saved, &mut random).await else {
-                self.shared.is_removed.store(true, Ordering::SeqCst);
-                self.shared.jobs.send_replace(());
-                return tracing::warn!(
-                    "this node was removed or replaced; empty its disk to add it again"
-                );
-            };
-            contents = next;
-        }
-    }
-
-    async fn join_cluster(
-        &self,
-        disk_nonce: u64,
-        is_new_disk: bool,
-        random: &mut Xoshiro256PlusPlus,
-    ) -> SavedState {
-        let admission = self.wait_for_admission(disk_nonce, random).await;
-        self.save_admission(admission, is_new_disk).await
-    }
-
-    /// The old files stay untouched until the cluster has admitted the node.
-    async fn wait_for_admission(
-        &self,
-        disk_nonce: u64,
-        random: &mut Xoshiro256PlusPlus,
-    ) -> (u32, State) {
-        let index = self.shared.transport.get_local_index();
-        let applicant =
-            Applicant { index, disk_nonce, descriptor: self.options.descriptor.clone() };
-        self.joiner.join_cluster(applicant, random).await
-    }
-
-    async fn save_admission(&self, (incarnation, state): (u32, State), is_new: bool) -> SavedState {
-        tracing::info!(incarnation, "admitted to the cluster");
-        self.discard_table().await;
-        let disk = (self.shared.transport.get_local_index(), incarnation);
-        self.log_file.save_admission(disk, state.clone()).await;
-        SavedState::new(incarnation, state, is_new)
-    }
-
-    /// What the table holds may be from another log.
-    async fn discard_table(&self) {
-        while self.shared.table.has_records()
-            && let Err(error) = clear_table(&self.shared).await
-        {
-            tracing::warn!(%error, "cannot clear the control table; retrying");
-            sleep(Duration::from_secs(1)).await;
-        }
-    }
-
-    /// Replaces the log and the table of a diverged node. It keeps its vote, which the cluster may
-    /// need, because the rolled-back node loses its own.
-    async fn adopt_state(&self, mut driver: Driver, checkpoint: State) -> LogContents {
-        driver.finish_work().await;
-        report_lost_entries(&driver.consensus, &checkpoint);
-        let (index, incarnation) = driver.disk;
-        if checkpoint.membership.members.get(&index).is_none_or(|m| m.incarnation != incarnation) {
-            return LogContents::Damaged;
-        }
-        // After a crash in between, the old log still diverges.
-        self.discard_table().await;
-        let update = driver.consensus.create_replacement_update(&checkpoint);
-        let write = LogWrite { checkpoint: Some(checkpoint.clone()), update: update.clone() };
-        self.log_file.clone().save_write(driver.disk, write).await;
-        let updates = vec![update];
-        LogContents::Intact(SavedState { incarnation, checkpoint, updates, is_new: false })
-    }
-
-    /// Returns what the next incarnation starts from, or `None` if the node was removed.
-    async fn run_incarnation(
-        &mut self,
-        saved: SavedState,
-        random: &mut Xoshiro256PlusPlus,
-    ) -> Option<LogContents> {
-        let (shared, options) = (&self.shared, &self.options);
-        let disk = (shared.transport.get_local_index(), saved.incarnation);
-        let consensus_options = ConsensusOptions {
-            local_index: disk.0,
-            address: options.descriptor.address.clone(),
-            seed_peers: options.peers.iter().map(|(node, _)| *node).collect(),
-            seed: random.random(),
-            tuning: options.tuning.clone(),
-        };
-        let Some(consensus) = Consensus::new(Instant::now(), consensus_options, saved) else {
-            return Some(LogContents::Damaged);
-        };
-        let mut driver = Driver {
-            shared: shared.clone(),
-            log_file: self.log_file.clone(),
-            disk,
-            replay_index: consensus.get_commit_position().index,
-            consensus,
-            membership: Arc::default(),
-            hub_version: None,
-            pinned_addresses: options.peers.iter().cloned().collect(),
-            write: None,
-            state_task: None,
-            proposal_replies: Map::default(),
-        };
-        driver.publish_state();
-        let seeds = Vec::from_iter(options.peers.iter().map(|(node, _)| *node));
-        let create_relocation_check = |state: &State| {
-            RelocationCheck::new(
-                shared,
-                &options.descriptor.address,
-                state.membership.clone(),
-                &seeds,
-            )
-        };
-        loop {
-            let check = create_relocation_check(driver.consensus.get_state());
-            let termination = tokio::select! {
-                biased;
-                termination = driver.run_events(&mut self.inputs) => termination,
-                () = check.wait_for_running_successor() => break,
-            };
-            shared.lease.send_replace(LeaseStatus::default());
-            let state = driver.consensus.get_state();
-            match termination {
-                Termination::Removed | Termination::StaleDisk => {
-                    driver.finish_work().await;
-                    return (termination == Termination::StaleDisk).then_some(LogContents::Damaged);
-                }
-                Termination::Diverged { leader } => {
-                    if let Some(state) = fetch_diverged_state(shared, state, leader).await {
-                        return Some(self.adopt_state(driver, state).await);
-                    }
-                    driver.consensus.cancel_termination();
-                }
-                Termination::RolledBack { reporter, sync_count } => {
-                    tracing::warn!("the control log is stale; joining with a new ID");
-                    *shared.surveyed_membership.lock() = state.membership.clone();
-                    shared.is_rolled_back.store(true, Ordering::SeqCst);
-                    let stored_addresses = list_stored_addresses(&driver.consensus, disk.0);
-                    let mut check = create_relocation_check(state);
-                    let admitting = async {
-                        if check.has_member_moved(reporter, &stored_addresses).await {
-                            return None;
-                        }
-                        Some(self.wait_for_admission(random.random(), random).await)
-                    };
-                    let mut survey = Survey::new(shared, disk, reporter, seeds.clone());
-                    let membership = tokio::select! {
-                        biased;
-                        admission = admitting => {
-                            let Some(admission) = admission else { break };
-                            driver.finish_work().await;
-                            let saved = self.save_admission(admission, true).await;
-                            return Some(LogContents::Intact(saved));
-                        }
-                        membership = survey.wait_for_rolled_back_majority() => membership,
-                    };
-                    // The peers that know of a move may have been down or replaying until now.
-                    if check.has_successor(&membership, &stored_addresses) {
-                        break;
-                    }
-                    tracing::error!(
-                        "most voters were restored from old copies; continuing with the newest \
-                         copy of the control log, without what was acknowledged after the copies"
-                    );
-                    let nodes = survey.list_rolled_back_nodes(&membership, &options.tuning);
-                    shared.rollback_markers.add_nodes(&shared.tasks, nodes).await;
-                    driver.consensus.set_time(Instant::now());
-                    driver.consensus.accept_rollback(sync_count, membership);
-                }
-            }
-        }
-        tracing::error!("another copy of this data directory has continued at another address");
-        shared.lease.send_replace(LeaseStatus::default());
-        shared.transport.retire_disk();
-        driver.finish_work().await;
-        None
-    }
-}
-
-struct Driver {
+pub struct Driver {
     shared: Arc<Shared>,
     log_file: LogFile,
-    disk: DiskId,
-    consensus: Consensus,
+    pub disk: DiskId,
+    location: Location,
+    pub consensus: Consensus,
     /// The commit index on disk at the start. Earlier states are history, and are not published.
     replay_index: u64,
     /// The members whose addresses the transport has.
@@ -272,6 +59,7 @@ struct Driver {
     proposal_replies: Map<u64, ProposalReply>,
 }
 
+#[expect(clippy::large_enum_variant, reason = "an event is handled at once, and never stored")]
 enum Event {
     Synced,
     TaskFinished(TaskResult),
@@ -280,15 +68,42 @@ enum Event {
 }
 
 impl Driver {
+    pub fn new(
+        shared: Arc<Shared>,
+        log_file: LogFile,
+        consensus: Consensus,
+        location: Location,
+        seeds: &[(NodeIndex, String)],
+    ) -> Self {
+        let token = consensus.get_fencing_token();
+        shared.transport.set_fencing_token(token);
+        let mut driver = Self {
+            disk: (shared.transport.get_local_index(), token.incarnation),
+            shared,
+            log_file,
+            location,
+            replay_index: consensus.get_commit_position().index,
+            consensus,
+            membership: Arc::default(),
+            hub_version: None,
+            pinned_addresses: seeds.iter().cloned().collect(),
+            write: None,
+            state_task: None,
+            proposal_replies: Map::default(),
+        };
+        driver.publish_state();
+        driver
+    }
+
     /// A write or a table update that outlived its incarnation could undo the next one's.
-    async fn finish_work(&mut self) {
+    pub async fn finish_work(&mut self) {
         OptionFuture::from(self.write.take()).await;
         let state_task = OptionFuture::from(self.state_task.take());
         let _ = tokio::time::timeout(Duration::from_secs(5), state_task).await;
         self.shared.table.set_complete(false);
     }
 
-    async fn run_events(&mut self, receiver: &mut mpsc::Receiver<Input>) -> Termination {
+    pub async fn run_events(&mut self, receiver: &mut mpsc::Receiver<Input>) -> Termination {
         let mut disconnections = self.shared.transport.subscribe_disconnections();
         let mut timer = pin!(sleep_until(Instant::now()));
         let mut is_timer_set = true;
@@ -350,6 +165,9 @@ impl Driver {
         match input {
             Input::Packet(from, packet) => self.consensus.handle_packet(from, packet),
             Input::Applicant(applicant) => self.consensus.handle_applicant(applicant),
+            Input::SyncCountQuery(disk, reply) => {
+                let _ = reply.send(self.consensus.get_known_sync_count(disk));
+            }
             Input::Proposal(_, reply) if reply.is_closed() => {}
             Input::Proposal(command, reply) => {
                 if self.proposal_replies.len() == self.proposal_replies.capacity() {
@@ -405,7 +223,8 @@ impl Driver {
         }
         // Second, because a state task may have to wait for a write.
         if let Some(write) = self.consensus.take_write() {
-            self.write = Some(self.log_file.clone().save_write(self.disk, write).boxed());
+            let (log_file, location) = (self.log_file.clone(), self.location.clone());
+            self.write = Some(log_file.save_write(self.disk, location, write).boxed());
         }
     }
 
@@ -413,12 +232,12 @@ impl Driver {
         let state = self.consensus.get_state();
         if !Arc::ptr_eq(&self.membership, &state.membership) {
             for (node, member) in &state.membership.members {
-                let address = &member.descriptor.address;
+                let (token, address) = (member.get_fencing_token(), &member.descriptor.address);
                 let is_known = self.membership.members.get(node).is_some_and(|old| {
-                    old.incarnation == member.incarnation && old.descriptor.address == *address
+                    old.get_fencing_token() == token && old.descriptor.address == *address
                 });
                 if !is_known {
-                    self.shared.transport.set_member((*node, member.incarnation), address.clone());
+                    self.shared.transport.set_member(*node, token, address.clone());
                 }
             }
             // Only changes are passed on, since a restarted peer may have reported a newer address.

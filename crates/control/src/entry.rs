@@ -38,6 +38,8 @@ pub enum Payload {
     /// Enters a joint configuration, unless that invalidates an accepted job's coverage.
     BeginTransition(Transition),
     EndTransition,
+    /// Applied only by the source of a restore, whose state all other nodes copy.
+    Restore(crate::state::Restore),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,4 +1,4 @@
-//! How a node with an empty disk founds or joins a cluster.
+//! How a node founds a cluster, or joins one as a new disk.
 //!
 //! The node applies to its peers with a random disk nonce. A member passes the application to the
 //! leader, and replies with its state once that names the nonce. The founder is the peer with the
@@ -9,7 +9,7 @@ use crate::driver::Input;
 use crate::entry::Applicant;
 use crate::shared::Shared;
 use crate::state::State;
-use crate::{Bootstrap, ControlOptions, FoundingPermit};
+use crate::{Bootstrap, Control, ControlOptions, FoundingPermit};
 use hashfold_model::NodeIndex;
 use hashfold_transport::{Lane, Rpc, watch};
 use parking_lot::Mutex;
@@ -19,7 +19,6 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 /// How long the founder holds an application while others are missing.
@@ -32,11 +31,22 @@ const FOUNDING_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 const PERMIT_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const POLLS_PER_WARNING: u32 = 30;
-const ATTEMPTS_PER_WARNING: u32 = 100;
+
+/// What an applicant's data directory holds.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub enum Origin {
+    /// No usable control log. Only such a directory replaces a member at another address.
+    Empty,
+    /// An earlier state of a member's disk.
+    Stale,
+    /// A copy from this cluster that is marked for a restore.
+    Backup { cluster_id: u64 },
+}
 
 #[derive(Serialize, Deserialize)]
 struct Join {
     applicant: Applicant,
+    origin: Origin,
     /// False if the applicant knows that a cluster exists.
     permits_founding: bool,
 }
@@ -46,9 +56,11 @@ enum JoinReply {
     NoCluster,
     /// A cluster exists, and has not admitted the applicant yet.
     Pending,
+    /// The directory is a copy, and its member was removed or has another address.
+    Refused,
     Admitted {
         incarnation: u32,
-        state: State,
+        state: Box<State>,
     },
 }
 
@@ -60,7 +72,7 @@ impl Rpc for Join {
 
 pub struct Joiner {
     shared: Arc<Shared>,
-    inputs: mpsc::Sender<Input>,
+    control: Control,
     peers: BTreeSet<NodeIndex>,
     /// `Some` on the founder.
     bootstrap: Option<Bootstrap>,
@@ -72,12 +84,8 @@ pub struct Joiner {
 }
 
 impl Joiner {
-    pub fn start(
-        shared: Arc<Shared>,
-        inputs: mpsc::Sender<Input>,
-        options: &ControlOptions,
-        is_disk_empty: bool,
-    ) -> Arc<Self> {
+    pub fn start(control: Control, options: &ControlOptions, is_disk_empty: bool) -> Arc<Self> {
+        let shared = control.shared.clone();
         let local_index = shared.transport.get_local_index();
         let mut peers: BTreeSet<_> = options.peers.iter().map(|(node, _)| *node).collect();
         peers.remove(&local_index);
@@ -87,7 +95,7 @@ impl Joiner {
         let (founding_permit, last_member) = (options.founding_permit.clone(), Mutex::default());
         let joiner = Arc::new(Self {
             shared,
-            inputs,
+            control,
             peers,
             bootstrap,
             founding_permit,
@@ -138,13 +146,36 @@ impl Joiner {
         Some(())
     }
 
+    /// The reply to an applicant that must not be passed on to the leader.
+    async fn check_origin(&self, applicant: &Applicant, origin: Origin) -> Option<JoinReply> {
+        let state = self.shared.state.borrow().clone();
+        if origin == Origin::Empty || state.membership.find_incarnation(applicant).is_some() {
+            return None;
+        }
+        let is_for_other_cluster = matches!(origin, Origin::Backup { cluster_id }
+            if state.restore_point.is_none_or(|point| point.cluster_id != cluster_id));
+        if is_for_other_cluster {
+            return Some(JoinReply::Pending);
+        }
+        let Some(membership) = self.control.read_current_membership().await else {
+            return Some(JoinReply::Pending);
+        };
+        let is_permitted = membership.members.get(&applicant.index).is_some_and(|member| {
+            !member.has_machine() || member.descriptor.address == applicant.descriptor.address
+        });
+        (!is_permitted).then_some(JoinReply::Refused)
+    }
+
     async fn handle_join(self: Arc<Self>, request: Join) -> JoinReply {
-        let Join { applicant, permits_founding } = request;
+        let Join { applicant, origin, permits_founding } = request;
         if !permits_founding {
             self.founders.send_replace(None);
         }
+        if let Some(reply) = self.check_origin(&applicant, origin).await {
+            return reply;
+        }
         let hold_timeout = if self.founders.borrow().is_none() {
-            let _ = self.inputs.try_send(Input::Applicant(applicant.clone()));
+            let _ = self.control.inputs.try_send(Input::Applicant(applicant.clone()));
             MEMBER_HOLD_TIMEOUT
         } else if self.bootstrap.is_some() && self.peers.contains(&applicant.index) {
             self.founders.send_if_modified(|founders| {
@@ -164,23 +195,24 @@ impl Joiner {
             incarnation.is_some()
         });
         let state = timeout(hold_timeout, admission).await.ok().and_then(Result::ok);
-        match state.map(|state| state.clone()).zip(incarnation) {
+        match state.map(|state| Box::new(state.clone())).zip(incarnation) {
             Some((state, incarnation)) => JoinReply::Admitted { incarnation, state },
             None if self.founders.borrow().is_some() => JoinReply::NoCluster,
             None => JoinReply::Pending,
         }
     }
 
-    /// Returns the node's incarnation, and a state that contains it.
+    /// Returns the node's incarnation and a state that contains it, or `None` after a refusal.
     pub async fn join_cluster(
         &self,
-        applicant: Applicant,
+        applicant: &Applicant,
+        origin: Origin,
         random: &mut Xoshiro256PlusPlus,
-    ) -> (u32, State) {
+    ) -> Option<(u32, State)> {
         let admission = tokio::select! {
             biased;
-            Some(state) = self.bootstrap_cluster(&applicant) => (0, state),
-            admission = self.apply_to_peers(&applicant, random) => admission,
+            Some(state) = self.bootstrap_cluster(applicant) => Some((0, state)),
+            admission = self.apply_to_peers(applicant, origin, random) => admission,
         };
         self.founders.send_replace(None);
         admission
@@ -207,29 +239,26 @@ impl Joiner {
     async fn apply_to_peers(
         &self,
         applicant: &Applicant,
+        origin: Origin,
         random: &mut Xoshiro256PlusPlus,
-    ) -> (u32, State) {
+    ) -> Option<(u32, State)> {
         let mut attempt_count = 0u32;
         loop {
             let backoff = Duration::from_millis(2 + 2 * u64::from(attempt_count));
             let retry_at = Instant::now() + backoff.min(MAX_RETRY_INTERVAL);
             if let Some(node) = self.select_peer(attempt_count, random) {
                 let permits_founding = self.founders.borrow().is_some();
-                let request = Join { applicant: applicant.clone(), permits_founding };
+                let request = Join { applicant: applicant.clone(), origin, permits_founding };
                 match self.shared.transport.call(node, request, CALL_TIMEOUT).await {
-                    Ok(JoinReply::Admitted { incarnation, state }) => return (incarnation, state),
+                    Ok(JoinReply::Admitted { incarnation, state }) => {
+                        return Some((incarnation, *state));
+                    }
+                    Ok(JoinReply::Refused) => return None,
                     Ok(JoinReply::Pending) => drop(self.founders.send_replace(None)),
                     Ok(JoinReply::NoCluster) | Err(_) => {}
                 }
             }
             attempt_count = attempt_count.saturating_add(1);
-            if attempt_count.is_multiple_of(ATTEMPTS_PER_WARNING) {
-                tracing::warn!(
-                    attempt_count,
-                    "not yet admitted: a majority must be up, and no running node may have index {}",
-                    applicant.index
-                );
-            }
             sleep_until(retry_at).await;
         }
     }

@@ -3,6 +3,7 @@
 //! - `state` is the replicated state, a deterministic function of the log.
 //! - `consensus` is one node's protocol logic. It performs no I/O and reads no clock.
 //! - `driver` connects both to the network, the disk and timers.
+//! - `lifecycle` decides whether the data directory joins, moves, is restored or is a member.
 //! - [`Control`] is the handle that the rest of a node uses.
 //!
 //! `docs/control-log.md` describes the protocol.
@@ -13,22 +14,22 @@ mod applier;
 mod command;
 mod consensus;
 mod control;
-mod discovery;
+mod divergence;
 mod driver;
 mod entry;
 mod error;
 mod founding_permit;
 mod hit_cache;
 mod join;
+mod lifecycle;
 mod log_file;
 mod lookup;
 mod migrations;
+mod moves;
 mod options;
 mod record;
-mod relocation;
+mod restore;
 mod retention;
-mod rollback;
-mod rollback_markers;
 mod root_set;
 mod shared;
 mod snapshot;
@@ -47,6 +48,7 @@ pub use hashfold_model::Coverage;
 pub use lookup::Lookup;
 pub use options::{Bootstrap, ControlOptions, NodeDescriptor, Tuning};
 pub use record::Publication;
+pub use restore::{CopySummary, DirectoryCopy};
 pub use retention::RetentionStatus;
 pub use root_set::{Root, RootSet};
 pub use shared::ControlStatus;

@@ -3,10 +3,12 @@
 //! A checkpoint replaces the whole file atomically, after the table is synced. A crash loses only
 //! updates that no message has acknowledged.
 
-use crate::ControlError;
-use crate::consensus::{LogUpdate, LogWrite, SavedState};
+use crate::consensus::{Location, LogUpdate, LogWrite, SavedState};
+use crate::entry::{Payload, flatten_command};
 use crate::migrations::{StateV1, StateV2, StateV3, StateV4};
+use crate::restore::RestoreMark;
 use crate::state::State;
+use crate::{Command, ControlError};
 use bytes::Bytes;
 use hashfold_model::{DiskId, NodeIndex, wire};
 use hashfold_store::{Disk, Log};
@@ -28,6 +30,9 @@ enum LogRecord<S = State> {
         state: S,
     },
     Update(LogUpdate),
+    /// From format 5, one follows each checkpoint and each move.
+    Location(Location),
+    RestoreMark(RestoreMark),
 }
 
 pub enum LogContents {
@@ -36,6 +41,8 @@ pub enum LogContents {
     /// The node was a member, and has lost synced data.
     Damaged,
     Intact(SavedState),
+    /// The log belongs to a backup that is being restored.
+    Marked(SavedState, RestoreMark),
 }
 
 #[derive(Clone)]
@@ -66,13 +73,13 @@ fn convert_record<S: DeserializeOwned + Into<State>>(
             LogRecord::Checkpoint { disk, state: state.into() }
         }
         LogRecord::Update(update) => LogRecord::Update(update),
+        LogRecord::Location(location) => LogRecord::Location(location),
+        LogRecord::RestoreMark(mark) => LogRecord::RestoreMark(mark),
     })
 }
 
 /// A full or failing disk only delays `operation`.
-pub async fn retry_write<F: Future<Output = hashfold_store::Result<()>>>(
-    operation: impl Fn() -> F,
-) {
+async fn retry_write<F: Future<Output = hashfold_store::Result<()>>>(operation: impl Fn() -> F) {
     let mut interval = Duration::from_millis(10);
     while let Err(error) = operation().await {
         tracing::warn!(%error, "cannot write the control log; retrying");
@@ -81,53 +88,116 @@ pub async fn retry_write<F: Future<Output = hashfold_store::Result<()>>>(
     }
 }
 
+/// Before format 5, a node recorded a new address only with a command.
+fn find_proposed_address(index: NodeIndex, saved: &SavedState) -> Option<String> {
+    let entries = saved.updates.iter().flat_map(|update| &update.entries);
+    entries.rev().find_map(|entry| {
+        let Ok(Payload::Commands(proposals)) = entry.decode_payload() else { return None };
+        let own_proposals = proposals.iter().rev().filter(|proposal| proposal.proposer == index);
+        let commands = own_proposals.filter_map(|proposal| wire::decode(&proposal.command).ok());
+        commands.flat_map(flatten_command).find_map(|command| match command {
+            Command::UpdateMember { incarnation, descriptor, .. } => {
+                (incarnation == saved.incarnation).then_some(descriptor.address)
+            }
+            _ => None,
+        })
+    })
+}
+
 impl LogFile {
     pub fn open(
         disk: Arc<dyn Disk>,
         local_index: NodeIndex,
         tasks: &Tasks,
     ) -> Result<(Self, LogContents), ControlError> {
+        match Self::open_at_any_index(disk, tasks)? {
+            (_, Some(index), _) if index != local_index => Err(ControlError::Storage(format!(
+                "the data directory belongs to node {index}, expected node {local_index}"
+            ))),
+            (log_file, _, contents) => Ok((log_file, contents)),
+        }
+    }
+
+    /// Also returns the index of the node that wrote the checkpoint.
+    pub fn open_at_any_index(
+        disk: Arc<dyn Disk>,
+        tasks: &Tasks,
+    ) -> Result<(Self, Option<NodeIndex>, LogContents), ControlError> {
         let (log, recovery) = Log::open(disk, LOG_NAME, tasks)?;
         let mut contents = LogContents::Empty(None);
+        let (mut index, mut location, mut mark) = (None, None, None);
         for bytes in &recovery.records {
             let record = decode_record(bytes)
                 .map_err(|error| ControlError::Storage(format!("{LOG_NAME}: {error}")))?;
             match (record, &mut contents) {
                 (LogRecord::DiskNonce(nonce), _) => contents = LogContents::Empty(Some(nonce)),
-                (LogRecord::Checkpoint { disk: (index, _), .. }, _) if index != local_index => {
-                    return Err(ControlError::Storage(format!(
-                        "the data directory belongs to node {index}, expected node {local_index}"
-                    )));
+                (LogRecord::Checkpoint { disk, state }, _) => {
+                    index = Some(disk.0);
+                    contents = LogContents::Intact(SavedState::new(disk, state, false));
                 }
-                (LogRecord::Checkpoint { disk: (_, incarnation), state }, _) => {
-                    contents = LogContents::Intact(SavedState::new(incarnation, state, false));
-                }
+                (LogRecord::Location(latest), _) => location = Some(latest),
+                (LogRecord::RestoreMark(latest), _) => mark = Some(latest),
                 (LogRecord::Update(update), LogContents::Intact(saved)) => {
                     saved.updates.push(update)
                 }
                 (LogRecord::Update(_), _) => contents = LogContents::Damaged,
             }
         }
-        Ok((Self { log }, if recovery.has_lost_data { LogContents::Damaged } else { contents }))
+        let contents = match contents {
+            _ if recovery.has_lost_data => LogContents::Damaged,
+            LogContents::Intact(mut saved) => {
+                if let Some(location) = location {
+                    saved.location = location;
+                } else if let Some(address) = index.and_then(|i| find_proposed_address(i, &saved)) {
+                    saved.location.address = address;
+                }
+                match mark {
+                    Some(mark) => LogContents::Marked(saved, mark),
+                    None => LogContents::Intact(saved),
+                }
+            }
+            contents => contents,
+        };
+        Ok((Self { log }, index, contents))
+    }
+
+    /// Also syncs the header, so that damage to the mark cannot pass for a torn write.
+    pub async fn save_restore_mark(&self, mark: RestoreMark) -> hashfold_store::Result<()> {
+        self.log.append(&encode_record(&LogRecord::RestoreMark(mark)));
+        self.log.sync().await?;
+        self.log.sync_header().await
+    }
+
+    pub async fn save_location(&self, location: Location) {
+        self.append_record(&LogRecord::Location(location)).await;
     }
 
     pub async fn save_disk_nonce(&self, nonce: u64) {
         self.replace_records(&[LogRecord::DiskNonce(nonce)]).await;
     }
 
-    pub async fn save_admission(&self, disk: DiskId, state: State) {
-        self.replace_records(&[LogRecord::Checkpoint { disk, state }]).await;
+    pub async fn save_admission(&self, disk: DiskId, location: Location, state: State) {
+        self.replace_records(&[
+            LogRecord::Checkpoint { disk, state },
+            LogRecord::Location(location),
+        ])
+        .await;
     }
 
     /// Returns once `write` is synced.
-    pub async fn save_write(self, disk: DiskId, write: LogWrite) {
+    pub async fn save_write(self, disk: DiskId, location: Location, write: LogWrite) {
         let update = LogRecord::Update(write.update);
         if let Some(state) = write.checkpoint {
-            self.replace_records(&[LogRecord::Checkpoint { disk, state }, update]).await;
+            let checkpoint = LogRecord::Checkpoint { disk, state };
+            self.replace_records(&[checkpoint, LogRecord::Location(location), update]).await;
         } else {
-            self.log.append(&encode_record(&update));
-            retry_write(|| self.log.sync()).await;
+            self.append_record(&update).await;
         }
+    }
+
+    async fn append_record(&self, record: &LogRecord) {
+        self.log.append(&encode_record(record));
+        retry_write(|| self.log.sync()).await;
     }
 
     async fn replace_records(&self, records: &[LogRecord]) {

@@ -1,8 +1,8 @@
 //! What the driver publishes to the rest of the node. No reader waits for the driver.
 
 use crate::consensus::BarrierProgress;
-use crate::rollback_markers::RollbackMarkers;
-use crate::state::{Faults, Membership, State};
+use crate::lifecycle::Lifecycle;
+use crate::state::{Faults, State};
 use crate::suspension::SuspendDetector;
 use crate::table::LocalTable;
 use hashfold_model::{ClusterView, NodeIndex};
@@ -10,7 +10,7 @@ use hashfold_transport::{Tasks, Transport, watch};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
@@ -55,13 +55,7 @@ pub struct Shared {
     pub is_cut_off: AtomicBool,
     /// Tells the driver of a new ticket or a damaged table.
     pub wakeup: Arc<Notify>,
-    /// A peer has reported a rollback of this node's disk, and the node has had no lease since.
-    pub is_rolled_back: AtomicBool,
-    /// The newest that this node has heard of after a rollback. `state` may be older or empty.
-    pub surveyed_membership: Mutex<Arc<Membership>>,
-    pub rollback_markers: RollbackMarkers,
-    /// See [`crate::Control::is_removed`].
-    pub is_removed: AtomicBool,
+    pub lifecycle: Mutex<Lifecycle>,
 }
 
 impl Shared {
@@ -69,7 +63,6 @@ impl Shared {
         transport: Transport,
         tasks: Tasks,
         table: LocalTable,
-        rollback_markers: RollbackMarkers,
         wakeup: Arc<Notify>,
         suspend_detector: SuspendDetector,
     ) -> Self {
@@ -89,11 +82,12 @@ impl Shared {
             barrier: watch::Sender::default(),
             is_cut_off: AtomicBool::new(false),
             wakeup,
-            is_rolled_back: AtomicBool::new(false),
-            surveyed_membership: Mutex::default(),
-            rollback_markers,
-            is_removed: AtomicBool::new(false),
+            lifecycle: Mutex::default(),
         }
+    }
+
+    pub fn is_member(&self) -> bool {
+        matches!(*self.lifecycle.lock(), Lifecycle::Member)
     }
 
     pub fn has_lease(&self) -> bool {
@@ -116,11 +110,8 @@ impl Shared {
     }
 
     pub fn publish_lease(&self, lease: LeaseStatus) {
-        if self.is_lease_valid(&lease) {
-            self.is_rolled_back.store(false, Ordering::SeqCst);
-            if !self.has_view() {
-                self.publish_view();
-            }
+        if self.is_lease_valid(&lease) && !self.has_view() {
+            self.publish_view();
         }
         self.lease.send_if_modified(|known| std::mem::replace(known, lease) != lease);
     }

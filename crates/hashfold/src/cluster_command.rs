@@ -4,6 +4,7 @@ mod credentials;
 mod launch;
 mod process;
 mod removal;
+mod restore;
 mod status;
 mod stopping;
 
@@ -56,6 +57,15 @@ pub enum ClusterCommand {
     Drain { index: NodeIndex },
     /// Drain a node, and wait until it has left the cluster
     Remove { index: NodeIndex },
+    /// Mark copied data directories, so that they start as a new cluster with the backup's contents
+    Restore {
+        /// This machine's data directory [default: those of all nodes in --cluster DIR]
+        #[arg(long, value_name = "DIR")]
+        data_directory: Option<PathBuf>,
+        /// The nodes that will not run, not even with an empty data directory. Equal on all machines
+        #[arg(long, value_name = "INDEX,...", value_delimiter = ',')]
+        without: Vec<NodeIndex>,
+    },
     /// Create the CA and admin token of a cluster of real machines
     CreateCredentials { directory: PathBuf },
     /// Let the first seed found a new cluster once. Run it on that seed's machine, and only if no
@@ -97,6 +107,13 @@ pub fn run_cluster_command(global: &GlobalOptions, command: ClusterCommand) -> R
             eprintln!("Node {index} is draining.");
         }
         ClusterCommand::Remove { index } => runtime.block_on(remove_node(global, index))?,
+        ClusterCommand::Restore { data_directory: Some(path), without } => {
+            runtime.block_on(restore::mark_data_directory(&path, without.into_iter().collect()))?;
+        }
+        ClusterCommand::Restore { data_directory: None, without } => {
+            let path = get_path().context("pass --data-directory DIR, or name a local cluster")?;
+            runtime.block_on(restore::mark_local_cluster(path, without.into_iter().collect()))?;
+        }
         ClusterCommand::CreateCredentials { directory } => {
             credentials::create_credentials(&CredentialsDirectory(directory.clone()))?;
             eprintln!("Created the credentials in {}. Keep them secret.", directory.display());
@@ -119,9 +136,7 @@ pub fn run_cluster_command(global: &GlobalOptions, command: ClusterCommand) -> R
 
 /// Whether `path` holds a cluster of which no node runs.
 pub fn is_cluster_down(path: &Path) -> bool {
-    ClusterDirectory::open(path).is_ok_and(|directory| {
-        directory.nodes.iter().all(|node| process::find_process(&directory, node.index).is_none())
-    })
+    ClusterDirectory::open(path).is_ok_and(|directory| !restore::is_running(&directory))
 }
 
 fn list_indexes(directory: &ClusterDirectory) -> Vec<NodeIndex> {
@@ -217,7 +232,7 @@ async fn start_node(path: &Path, index: NodeIndex) -> Result<()> {
     }
     drop(lock);
     let mut launch = Launch::new(path, &directory, &[index]);
-    launch.start_stopped_nodes()?;
+    launch.start_stopped_nodes().await?;
     // Waiting without a majority would block a script that starts the nodes one by one.
     let is_running = |index: &NodeIndex| process::find_process(&directory, *index).is_some();
     let running_count = list_indexes(&directory).into_iter().filter(is_running).count();

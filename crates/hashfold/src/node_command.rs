@@ -18,7 +18,6 @@ use crate::arguments::read_variable;
 use crate::founding_permit::PermitFile;
 use anyhow::{Context, Result};
 use configuration::{Compiler, Configuration, LogFormat, format_address};
-use hashfold_audit::Signer;
 use hashfold_client::CredentialsDirectory;
 use hashfold_control::{Bootstrap, ControlOptions, NodeDescriptor, hash_token};
 use hashfold_model::{Engine, MIN_PRODUCTION_NODE_COUNT};
@@ -262,13 +261,11 @@ async fn serve(configuration: &Configuration) -> Result<()> {
         ca_certificate_pem: directory.read_file(CredentialsDirectory::CA_CERTIFICATE)?,
         ca_key_pem: directory.read_file(CredentialsDirectory::CA_KEY)?,
     };
-    // Line endings may differ between the nodes' copies of the key.
-    let signer = Signer::from_secret(
-        String::from_iter(credentials.ca_key_pem.split_whitespace()).as_bytes(),
-    );
+    let signer = identity::create_signer(&credentials)?;
     create_private_directory(data_directory)?;
     let disk = RealDisk::open(data_directory.join("store"))?;
-    identity::claim_data_directory(data_directory, *index, &credentials.ca_certificate_pem)?;
+    identity::claim_data_directory(data_directory, *index, &credentials)?;
+    let credentials = credentials.normalize_pem()?;
     let peer_listener = bind_listener((*listen_address, configuration.peer_port).into())?;
     let api_listener = bind_listener((*listen_address, configuration.api_port).into())?;
 

@@ -1,6 +1,8 @@
 //! Machines that are replaced, drained or removed, on real processes.
 
 mod common;
+#[path = "membership/restores.rs"]
+mod restores;
 
 use common::{Cluster, generate_bytes, get_count, get_text, hash_blob, send_request, wait_until};
 use hashfold_client::ClusterDirectory;
@@ -236,19 +238,13 @@ fn old_machines_do_not_displace_stopped_successors() {
 
     let launchers = [1, 2].map(|node| {
         let mut command = cluster.create_command(&["cluster", "start-node", &node.to_string()]);
-        let launcher = command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
-        wait_until("the report of the old disk", || has_logged(node, "the control log is stale"));
-        launcher
+        command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap()
     });
     let is_retired = |node| has_logged(node, "has continued at another address");
-    let is_restored = |node| has_logged(node, "restored from old copies");
-    wait_until("the old machines to retire their disks or to continue with them", || {
-        [1, 2].into_iter().all(is_retired) || [1, 2].into_iter().any(is_restored)
-    });
+    wait_until("the old machines to retire their disks", || [1, 2].into_iter().all(is_retired));
     for mut launcher in launchers {
         launcher.kill().and_then(|()| launcher.wait()).unwrap();
     }
-    assert_eq!([1, 2].map(is_restored), [false, false]);
 
     let successors = [1, 2].map(|index| OtherMachine::start(&cluster, index));
     successors.iter().for_each(OtherMachine::wait_until_ready);
@@ -265,12 +261,7 @@ fn list_third_ports(cluster: &Cluster) -> [(u32, u16); 2] {
 
 fn assert_no_rollback(old_machines: &[OtherMachine]) {
     let is_retired = |machine: &OtherMachine| machine.has_logged("continued at another address");
-    let is_restored = |machine: &OtherMachine| machine.has_logged("restored from old copies");
-    // A rollback needs an answer from every voter, so one retired disk prevents it.
-    wait_until("an old machine to retire its disk or to continue with it", || {
-        old_machines.iter().any(|machine| is_retired(machine) || is_restored(machine))
-    });
-    assert!(!old_machines.iter().any(is_restored));
+    wait_until("the old machines to retire their disks", || old_machines.iter().all(is_retired));
 }
 
 #[test]
@@ -322,7 +313,7 @@ fn an_old_machine_stays_out_if_only_a_later_peer_knows_of_its_move() {
 
     let _reporter = start_node(3, directory.get_data_directory(3));
     let old_machine = start_node(4, old_copy);
-    wait_until("the old machine to ask its peers", || old_machine.has_logged("does not answer"));
+    wait_until("the old machine to ask its peers", || old_machine.has_logged("is an old copy"));
     let _peers = [0, 1, 2].map(|index| start_node(index, directory.get_data_directory(index)));
     wait_until("the old machine to retire its disk or to be admitted", || {
         old_machine.has_logged("continued at another address")
@@ -330,56 +321,6 @@ fn an_old_machine_stays_out_if_only_a_later_peer_knows_of_its_move() {
     });
     assert!(!old_machine.has_logged("admitted to the cluster"));
     OtherMachine::start(&cluster, 4).wait_until_ready();
-}
-
-#[test]
-fn backups_of_moved_nodes_are_restored_at_new_addresses() {
-    let cluster = Cluster::start(3);
-    let hashes = put_blobs(&cluster, 0, 0..10);
-    let successors = [1, 2].map(|index| {
-        let successor = move_node(&cluster, index);
-        put_blobs(&cluster, 0, 10..20);
-        wait_until_ok_to_stop(&cluster);
-        drop(successor);
-        let [source, backup] = ["other-machine", "backup"]
-            .map(|prefix| cluster.workspace.get_path(format!("{prefix}-{index}")));
-        copy_directory(&source, &backup);
-        let successor = OtherMachine::start(&cluster, index);
-        successor.wait_until_ready();
-        successor
-    });
-    cluster.create_token("tenant", "submitter");
-    wait_until_ok_to_stop(&cluster);
-    drop(successors);
-
-    let peer_ports = list_third_ports(&cluster);
-    let restored_machines = [1, 2].map(|index| {
-        OtherMachine::start_at(&cluster, index, &format!("backup-{index}"), &peer_ports)
-    });
-    restored_machines.iter().for_each(OtherMachine::wait_until_ready);
-    assert_readable(&cluster, 0, &hashes);
-}
-
-#[test]
-fn a_cluster_with_one_common_seed_is_restored_at_new_addresses() {
-    let cluster = Cluster::start(5);
-    let directory = ClusterDirectory::open(&cluster.workspace.get_path("cluster")).unwrap();
-    let hashes = put_blobs(&cluster, 0, 0..10);
-    wait_until_ok_to_stop(&cluster);
-    let token = cluster.get_client_options().token;
-    cluster.kill_nodes(&[0, 1, 2, 3, 4]);
-
-    let machines = [0, 1, 2, 3, 4].map(|index| {
-        let seeds =
-            [0, index].map(|seed| (seed, directory.nodes[seed as usize].peer_port + PORT_OFFSET));
-        let path = directory.get_data_directory(index);
-        OtherMachine::start_with_seeds(&cluster, index, path.to_str().unwrap(), &seeds.into())
-    });
-    machines.iter().for_each(OtherMachine::wait_until_ready);
-    for hash in hashes {
-        let (endpoint, route) = (machines[4].get_endpoint(), format!("GET /v1/objects/{hash}"));
-        wait_until(&route, || send_request(&endpoint, Some(&token), &route, b"").status == 200);
-    }
 }
 
 fn list_drained_nodes(cluster: &Cluster) -> Vec<u64> {
@@ -461,53 +402,4 @@ fn delayed_operator_commands_spare_a_replacement() {
 fn copy_directory(source: &std::path::Path, target: &std::path::Path) {
     let mut command = std::process::Command::new("cp");
     assert!(command.arg("-a").arg(source.join(".")).arg(target).status().unwrap().success());
-}
-
-#[test]
-fn a_cluster_that_is_restored_from_backups_serves_their_data() {
-    let (together, in_turn) = (vec![vec![0, 1, 2, 3, 4]], (0..5).map(|n| vec![n]).collect());
-    for groups in [together, in_turn] {
-        let cluster = Cluster::start(5);
-        let get_backup_path = |node| cluster.workspace.get_path(format!("backup-{node}"));
-        let hashes = put_blobs(&cluster, 0, 0..30);
-        for (ordinal, nodes) in groups.iter().enumerate() {
-            wait_until_ok_to_stop(&cluster);
-            cluster.kill_nodes(nodes);
-            for &node in nodes {
-                copy_directory(
-                    cluster.get_node(node).data_directory.as_ref(),
-                    &get_backup_path(node),
-                );
-            }
-            cluster.restart();
-            cluster.create_token(&format!("tenant-{ordinal}"), "submitter");
-        }
-        cluster.kill_all_nodes();
-        for node in 0..5 {
-            cluster.wipe_node(node);
-            copy_directory(&get_backup_path(node), cluster.get_node(node).data_directory.as_ref());
-        }
-        cluster.restart();
-        if groups.len() > 1 {
-            // Uploads from between the copies could have vanished with their records.
-            let ask = || cluster.run_on_node(0, &["cluster", "ok-to-stop", "--json"]);
-            wait_until("the report of the loss", || {
-                let output = ask();
-                assert_ne!(output.status, Some(0));
-                let Some(verdict) = output.parse_records().pop() else { return false };
-                let reasons = verdict["reasons"].as_array().unwrap();
-                let has_reason = |text| reasons.iter().any(|r| r.to_string().contains(text));
-                // Missing objects are counted after the repair, so no other reason may remain.
-                let is_settled = reasons.iter().all(|r| r.to_string().contains("acknowledge-loss"));
-                assert!(!(is_settled && has_reason("no copy")), "{verdict}");
-                is_settled && has_reason("lost all their holders")
-            });
-            wait_until("the acknowledgement", || {
-                cluster.run_on_node(0, &["cluster", "acknowledge-loss"]).status == Some(0)
-            });
-        }
-        wait_until_ok_to_stop(&cluster);
-        assert_readable(&cluster, 0, &hashes);
-        assert_readable(&cluster, 4, &put_blobs(&cluster, 0, 100..105));
-    }
 }

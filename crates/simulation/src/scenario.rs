@@ -70,6 +70,8 @@ pub enum Scenario {
     PublicationOutage,
     /// A deletion that kept its objects is repeated after their next upload
     RepeatedDeletion,
+    /// All disks are copied, together or in turn, and the cluster is restored from most copies
+    Restore,
     /// Uploads fill every disk, and only deletion frees space
     FullDisks,
 }
@@ -88,6 +90,7 @@ impl Scenario {
     pub(crate) fn find_founder_count(self) -> Option<u32> {
         match self {
             Self::Growth | Self::RemovedCoordinator => Some(7),
+            Self::Restore => Some(7),
             Self::FullDisks => Some(6),
             Self::TwoOutages => Some(33),
             Self::SuccessiveFailures => Some(72),

@@ -41,7 +41,8 @@ pub(crate) struct Core {
     pub handlers: Handlers,
     pub traffic: Traffic,
     pub disconnections: broadcast::Sender<NodeIndex>,
-    cluster_id: ClusterId,
+    /// Shared with the network.
+    pub cluster_id: ClusterId,
     pub network: Arc<dyn Network>,
     tasks: Tasks,
     urgent_tasks: Tasks,
@@ -118,7 +119,7 @@ impl Core {
     ) -> Arc<Self> {
         let core = Arc::new(Self {
             local_index,
-            cluster_id: ClusterId::default(),
+            cluster_id: network.find_cluster_id().unwrap_or_default(),
             network,
             tasks,
             urgent_tasks,
@@ -141,11 +142,6 @@ impl Core {
 
     pub fn get_tasks(&self, lane: Lane) -> &Tasks {
         if lane == Lane::Urgent { &self.urgent_tasks } else { &self.tasks }
-    }
-
-    pub fn set_cluster_id(&self, cluster_id: u64) {
-        self.cluster_id.set(cluster_id);
-        self.network.set_cluster_id(cluster_id);
     }
 
     pub fn add_member(&self, node: NodeIndex, address: String) {

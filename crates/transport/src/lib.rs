@@ -20,4 +20,4 @@ pub mod watch;
 pub use rpc::{CallError, Lane, MAX_MESSAGE_BYTES, Rpc};
 pub use tasks::Tasks;
 pub use traffic::{MethodCounts, TrafficCounts};
-pub use transport::Transport;
+pub use transport::{FencingToken, Transport};

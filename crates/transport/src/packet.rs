@@ -1,9 +1,9 @@
 //! The unit that a network carries, and the interface that a network implements.
 
-use crate::{CallError, Lane};
+use crate::cluster_id::ClusterId;
+use crate::{CallError, FencingToken, Lane};
 use bytes::Bytes;
-use futures::future::BoxFuture;
-use hashfold_model::{DiskId, NodeIndex, NodeList};
+use hashfold_model::{NodeIndex, NodeList};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -118,14 +118,12 @@ pub(crate) trait Network: Send + Sync {
     fn find_accepted_channel(&self, _from: NodeIndex) -> Option<Arc<dyn Channel>> {
         None
     }
-    fn set_cluster_id(&self, cluster_id: u64);
+    /// `None` once the local process has ended.
+    fn find_cluster_id(&self) -> Option<ClusterId>;
     /// Only a network with addresses can have two processes at one index.
-    fn set_incarnation(&self, _incarnation: u32) {}
+    fn set_fencing_token(&self, _token: FencingToken) {}
     fn retire_disk(&self) {}
-    fn has_duplicate_process(&self, _address: String) -> BoxFuture<'_, bool> {
-        Box::pin(std::future::ready(false))
-    }
-    fn set_member(&self, _disk: DiskId, _address: String) {}
+    fn set_member(&self, _node: NodeIndex, _token: FencingToken, _address: String) {}
     fn list_announced_addresses(&self) -> Vec<(NodeIndex, String)> {
         Vec::new()
     }

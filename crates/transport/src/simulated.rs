@@ -293,10 +293,8 @@ impl Network for Port {
         Ok(Arc::new(Link { port: self.clone(), remote: Address { node: to, process_id }, lane }))
     }
 
-    fn set_cluster_id(&self, cluster_id: u64) {
-        if let Some(process) = self.network.state.lock().find_process(self.local) {
-            process.cluster_id.set(cluster_id);
-        }
+    fn find_cluster_id(&self) -> Option<ClusterId> {
+        Some(self.network.state.lock().find_process(self.local)?.cluster_id.clone())
     }
 
     fn set_address(&self, _node: NodeIndex, _address: String) {}

@@ -13,14 +13,14 @@ mod stalls;
 pub use credentials::{Credentials, CredentialsError};
 pub use handshake::PROTOCOL_VERSION;
 
+use crate::cluster_id::ClusterId;
 use crate::core::Core;
 use crate::packet::{Channel, Network};
-use crate::{CallError, Lane, Tasks, Transport};
+use crate::{CallError, FencingToken, Lane, Tasks, Transport};
 use addresses::Addresses;
 use connection::{Connection, Side};
-use futures::future::BoxFuture;
 use handshake::{Handshaker, Hello, REFUSAL_KIND, Stream, create_refusal};
-use hashfold_model::{DiskId, Map, NodeIndex};
+use hashfold_model::{Map, NodeIndex};
 use parking_lot::RwLock;
 use stalls::StallMonitor;
 use std::io;
@@ -33,7 +33,6 @@ use tokio::time::{sleep, timeout};
 
 /// Generous, because failure detection ends the wait for a silent peer sooner.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
-const DUPLICATE_PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A connection is closed after one to two of these intervals without use.
 const IDLE_INTERVAL: Duration = Duration::from_secs(300);
 
@@ -57,7 +56,7 @@ pub fn start_transport(
     let handshaker = Handshaker {
         connector: Arc::new(client).into(),
         acceptor: Arc::new(server).into(),
-        hello: Hello { index, address, process_nonce: rand::random(), incarnation: None }.into(),
+        hello: Hello { index, address, process_nonce: rand::random(), token: None }.into(),
         cluster_id: Default::default(),
         protocol_version,
     };
@@ -188,38 +187,25 @@ impl Network for TlsNetwork {
         Some(self.0.peers.read().get(&from)?.accepted_connection.clone()?)
     }
 
-    fn set_cluster_id(&self, cluster_id: u64) {
-        self.0.handshaker.cluster_id.set(cluster_id);
+    fn find_cluster_id(&self) -> Option<ClusterId> {
+        Some(self.0.handshaker.cluster_id.clone())
     }
 
-    fn set_incarnation(&self, incarnation: u32) {
-        self.0.handshaker.hello.lock().incarnation = Some(incarnation);
+    fn set_fencing_token(&self, token: FencingToken) {
+        self.0.handshaker.hello.lock().token = Some(token);
     }
 
     fn retire_disk(&self) {
-        self.0.handshaker.hello.lock().incarnation = None;
+        self.0.handshaker.hello.lock().token = None;
         self.0.retirement.notify_waiters();
         // In a large cluster, peers also send on the connections that this process has opened.
         self.0.peers.write().values_mut().for_each(Peer::close_connections);
     }
 
-    fn has_duplicate_process(&self, address: String) -> BoxFuture<'_, bool> {
-        let local = self.0.handshaker.hello.lock().clone();
-        let handshake = async move {
-            let socket = TcpStream::connect(address).await?;
-            self.0.handshaker.connect(socket, Lane::Small, local.index).await
-        };
-        Box::pin(async move {
-            let result = timeout(DUPLICATE_PROBE_TIMEOUT, handshake).await;
-            let Ok(Ok((_, hello))) = result else { return false };
-            hello.process_nonce != local.process_nonce && hello.incarnation == local.incarnation
-        })
-    }
-
-    fn set_member(&self, (node, incarnation): DiskId, address: String) {
+    fn set_member(&self, node: NodeIndex, token: FencingToken, address: String) {
         let mut peers = self.0.peers.write();
         let peer = peers.entry(node).or_default();
-        if peer.addresses.set_member(incarnation, address) {
+        if peer.addresses.set_member(token, address) {
             peer.close_predecessor_connections();
         }
         // It may have answered at a seed's address before the log had named its successor.
@@ -394,13 +380,16 @@ impl TlsNetwork {
         let peer = peers.entry(hello.index).or_default();
         if peer.addresses.is_current(hello) {
             peer.addresses.set_announced(hello.address.clone());
-            if peer.addresses.raise_incarnation(hello.incarnation) {
+            // Without a cluster ID, this node cannot tell whether the token is from its cluster.
+            if self.0.handshaker.cluster_id.get().is_some()
+                && peer.addresses.raise_token(hello.token)
+            {
                 peer.close_predecessor_connections();
             }
             if connection.lane == Lane::Urgent {
                 peer.accepted_connection = Some(connection.clone());
             }
-        } else if hello.incarnation.is_some() {
+        } else if hello.token.is_some() {
             let reason = format!("{}: {}", hello.address, describe_retirement(hello));
             peer.log_refusal(hello.index, &reason);
         }

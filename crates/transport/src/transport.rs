@@ -4,10 +4,18 @@ use crate::core::Core;
 use crate::handlers::encode_message;
 use crate::packet::ReplyStatus;
 use crate::{CallError, Lane, MethodCounts, Rpc, Tasks, TrafficCounts};
-use hashfold_model::{DiskId, Map, NodeIndex, ScaleOptions, wire};
+use hashfold_model::{Map, NodeIndex, ScaleOptions, wire};
+use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::broadcast;
+
+/// Orders the data directories that have had one index. Only the highest may act as that node.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct FencingToken {
+    pub incarnation: u32,
+    pub move_count: u32,
+}
 
 /// One node's RPC endpoint. Clones share it. It stops when its `Tasks` group shuts down.
 #[derive(Clone)]
@@ -29,12 +37,17 @@ impl Transport {
     /// From now on, no packet passes between this node and a member of another cluster, also on
     /// connections that are already open.
     pub fn set_cluster_id(&self, cluster_id: u64) {
-        self.core.set_cluster_id(cluster_id);
+        self.core.cluster_id.set(cluster_id);
+    }
+
+    /// Refuses the members of that cluster while this node has no cluster ID of its own.
+    pub fn exclude_cluster(&self, cluster_id: u64) {
+        self.core.cluster_id.exclude_cluster(cluster_id);
     }
 
     /// Names the local disk in new connections.
-    pub fn set_incarnation(&self, incarnation: u32) {
-        self.core.network.set_incarnation(incarnation);
+    pub fn set_fencing_token(&self, token: FencingToken) {
+        self.core.network.set_fencing_token(token);
     }
 
     /// Names no disk from now on, and closes the connections whose handshakes named one.
@@ -42,15 +55,10 @@ impl Transport {
         self.core.network.retire_disk();
     }
 
-    /// Whether another process with this node's index and incarnation answers at `address`.
-    pub async fn has_duplicate_process(&self, address: String) -> bool {
-        self.core.network.has_duplicate_process(address).await
-    }
-
-    /// From now on, no earlier disk at that index receives packets at another address. Attempts to
+    /// From now on, no lower token at `node` receives packets at another address. Attempts to
     /// connect alternate between `address` and the one from [`Self::set_addresses`].
-    pub fn set_member(&self, disk: DiskId, address: String) {
-        self.core.network.set_member(disk, address);
+    pub fn set_member(&self, node: NodeIndex, token: FencingToken, address: String) {
+        self.core.network.set_member(node, token, address);
     }
 
     /// The addresses from [`Self::set_addresses`], or those that the peers have named since.

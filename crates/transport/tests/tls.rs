@@ -5,7 +5,7 @@ mod common;
 use bytes::Bytes;
 use common::*;
 use hashfold_transport::tls::{Credentials, PROTOCOL_VERSION, TlsOptions, start_transport};
-use hashfold_transport::{CallError, Tasks, Transport};
+use hashfold_transport::{CallError, FencingToken, Tasks, Transport};
 use std::net::TcpListener;
 use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -261,12 +261,13 @@ async fn call_takes_a_detour_if_its_connection_stalls_or_does_not_open() {
 async fn start_replaced_peer() -> [TestNode; 3] {
     let credentials = Credentials::generate().unwrap();
     let [client, old, new] = [0, 1, 1].map(|i| start_node(i, &credentials, PROTOCOL_VERSION));
-    old.transport.set_incarnation(0);
-    new.transport.set_incarnation(1);
+    let tokens = [0, 1].map(|incarnation| FencingToken { incarnation, move_count: 0 });
+    old.transport.set_fencing_token(tokens[0]);
+    new.transport.set_fencing_token(tokens[1]);
     client.transport.set_addresses([(1, old.address.clone())]);
-    client.transport.set_member((1, 0), old.address.clone());
+    client.transport.set_member(1, tokens[0], old.address.clone());
     client.transport.call(1, create_echo(0), TIMEOUT).await.unwrap();
-    client.transport.set_member((1, 1), new.address.clone());
+    client.transport.set_member(1, tokens[1], new.address.clone());
     [client, old, new]
 }
 

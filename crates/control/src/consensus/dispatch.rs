@@ -5,17 +5,20 @@ use super::raft_adapter::{create_message, export_message};
 use super::{Consensus, Termination, stamps};
 use crate::entry::Position;
 use hashfold_model::DiskId;
+use hashfold_transport::FencingToken;
 use raft::{StateRole, eraftpb::MessageType};
 
 impl Consensus {
     pub(super) fn handle_envelope(&mut self, envelope: Envelope) {
-        let Envelope { cluster_id, from, stamp, body } = envelope;
+        let Envelope { cluster_id, from, move_count, stamp, body } = envelope;
         if cluster_id != self.state.cluster_id || from.0 == self.disk.0 {
             return;
         }
         let membership = &self.state.membership;
+        let token = FencingToken { incarnation: from.1, move_count };
+        let is_fenced = membership.is_fenced(from.0, token);
         // Replies need the address, but a retired disk must not take over its successor's.
-        let successor = membership.members.get(&from.0).filter(|_| membership.is_retired(from));
+        let successor = membership.members.get(&from.0).filter(|_| is_fenced);
         if let Body::Poll { address, .. } = &body
             && successor.is_none()
         {
@@ -24,9 +27,9 @@ impl Consensus {
         if matches!(body, Body::Retired { .. } | Body::CounterRegression { .. }) {
             // Never answered, so two stale nodes cannot exchange these without end.
             self.handle_body(from, body);
-        } else if membership.is_retired(from) {
+        } else if is_fenced {
             let successor_address = successor.map(|member| member.descriptor.address.clone());
-            self.send_message(from.0, Body::Retired { disk: from, successor_address });
+            self.send_message(from.0, Body::Retired { token, successor_address });
         } else if let Err(stamp) = self.peer_stamps.record_stamp(from, stamp) {
             self.send_message(from.0, Body::CounterRegression { disk: from, stamp });
         } else {
@@ -48,11 +51,10 @@ impl Consensus {
             Body::PollReply(reply) => self.handle_poll_reply(from, reply),
             Body::CounterRegression { disk, stamp } => {
                 if disk == self.disk && stamps::indicates_rollback(stamp, self.stamp) {
-                    let (reporter, sync_count) = (from.0, stamp.sync_count);
-                    self.termination = Some(Termination::RolledBack { reporter, sync_count });
+                    self.termination = Some(Termination::StaleDisk);
                 }
             }
-            Body::Retired { disk, successor_address } if disk == self.disk => {
+            Body::Retired { token, successor_address } if token == self.get_fencing_token() => {
                 self.termination = Some(self.classify_retirement(successor_address.as_ref()));
             }
             Body::Retired { .. } => {}

@@ -3,6 +3,7 @@
 use crate::entry::{Applicant, Entry, Position, Proposal};
 use crate::state::{HistoryPoint, Membership};
 use hashfold_model::{DiskId, NodeIndex};
+use hashfold_transport::FencingToken;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -29,6 +30,8 @@ pub enum Packet {
 pub struct Envelope {
     pub cluster_id: u64,
     pub from: DiskId,
+    /// With the incarnation in `from`, the sender's fencing token.
+    pub move_count: u32,
     pub stamp: Stamp,
     pub body: Body,
 }
@@ -85,9 +88,9 @@ pub enum Body {
         disk: DiskId,
         stamp: Stamp,
     },
-    /// `disk` was replaced by a newer incarnation, or removed.
+    /// The receiver's index has a higher fencing token than `token`, or was removed.
     Retired {
-        disk: DiskId,
+        token: FencingToken,
         /// Where the current disk at its index is, if there is one.
         successor_address: Option<String>,
     },

@@ -8,6 +8,7 @@ mod barrier;
 mod campaign;
 mod detector;
 mod dispatch;
+mod divergence;
 mod election;
 mod leader;
 mod lease;
@@ -17,8 +18,8 @@ mod poll;
 mod proposer;
 mod quorum;
 mod raft_adapter;
-mod rollback;
 mod router;
+mod saved_state;
 mod stamps;
 #[cfg(test)]
 mod tests;
@@ -28,11 +29,13 @@ pub use application::StateTask;
 pub use barrier::BarrierProgress;
 pub use message::Packet;
 pub use persistence::{LogUpdate, LogWrite};
+pub use saved_state::{Location, SavedState};
 
 use crate::entry::{Applicant, Position};
 use crate::options::{Timeouts, Tuning};
 use crate::state::{Configuration, Membership, State};
 use hashfold_model::{DiskId, NodeIndex, Set};
+use hashfold_transport::FencingToken;
 use message::{Body, Envelope, Stamp};
 use raft::StateRole;
 use raft::eraftpb::Message;
@@ -46,24 +49,8 @@ use tokio::time::Instant;
 /// A message with its receivers.
 type Outgoing = (Vec<NodeIndex>, Body);
 
-/// What a node reads from its log file.
-pub struct SavedState {
-    pub incarnation: u32,
-    pub checkpoint: State,
-    pub updates: Vec<LogUpdate>,
-    /// This process created the file.
-    pub is_new: bool,
-}
-
-impl SavedState {
-    pub fn new(incarnation: u32, checkpoint: State, is_new: bool) -> Self {
-        Self { incarnation, checkpoint, updates: Vec::new(), is_new }
-    }
-}
-
 pub struct ConsensusOptions {
     pub local_index: NodeIndex,
-    pub address: String,
     /// Polled in addition to the stored members, which may all have been replaced.
     pub seed_peers: Vec<NodeIndex>,
     pub seed: u64,
@@ -73,24 +60,18 @@ pub struct ConsensusOptions {
 /// Why this incarnation of the node must stop.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Termination {
-    /// The disk has been replaced, or its log is inconsistent. The node joins again.
+    /// A peer knows a later state of this disk. The node joins again as a new one.
     StaleDisk,
-    /// `reporter` has seen `sync_count` of this disk, which has less. The node joins again, unless
-    /// too few voters are left to admit it.
-    RolledBack {
-        reporter: NodeIndex,
-        sync_count: u64,
-    },
     /// `leader` says that this node has applied entries that the cluster has lost.
-    Diverged {
-        leader: NodeIndex,
-    },
+    Diverged { leader: NodeIndex },
+    /// The member was removed, or continues at another address.
     Removed,
 }
 
 pub struct Consensus {
     disk: DiskId,
     address: String,
+    move_count: u32,
     seed_peers: Vec<NodeIndex>,
     tuning: Tuning,
     now: Instant,
@@ -142,7 +123,7 @@ pub struct Consensus {
 impl Consensus {
     /// `None` if the saved updates do not form a log.
     pub fn new(now: Instant, options: ConsensusOptions, saved: SavedState) -> Option<Self> {
-        let SavedState { incarnation, checkpoint: state, updates, is_new } = saved;
+        let SavedState { incarnation, location, checkpoint: state, updates, is_new } = saved;
         let mut log = LogTail::new(state.position);
         let mut peer_stamps = stamps::PeerStamps::default();
         let (mut ballot, mut commit_index) = ((state.position.term, 0), state.position.index);
@@ -163,7 +144,8 @@ impl Consensus {
         let mut random = Xoshiro256PlusPlus::seed_from_u64(options.seed);
         let mut consensus = Self {
             disk,
-            address: options.address,
+            address: location.address,
+            move_count: location.move_count,
             seed_peers: options.seed_peers,
             now,
             next_id: random.random_range(0..1 << 62),
@@ -282,8 +264,18 @@ impl Consensus {
         self.termination.or_else(|| {
             let member = membership.members.get(&self.disk.0);
             let address = member.map(|member| &member.descriptor.address);
-            membership.is_retired(self.disk).then(|| self.classify_retirement(address))
+            let is_fenced = membership.is_fenced(self.disk.0, self.get_fencing_token());
+            is_fenced.then(|| self.classify_retirement(address))
         })
+    }
+
+    pub fn get_fencing_token(&self) -> FencingToken {
+        FencingToken { incarnation: self.disk.1, move_count: self.move_count }
+    }
+
+    /// The highest sync count that this node has seen from `disk`, or 0.
+    pub fn get_known_sync_count(&self, disk: DiskId) -> u64 {
+        self.peer_stamps.get_sync_count(disk)
     }
 
     /// An old disk on the member's own machine is a restored backup. On any other machine, it would
@@ -341,7 +333,8 @@ impl Consensus {
     }
 
     fn create_envelope(&self, body: Body) -> Envelope {
-        Envelope { cluster_id: self.state.cluster_id, from: self.disk, stamp: self.stamp, body }
+        let (cluster_id, move_count) = (self.state.cluster_id, self.move_count);
+        Envelope { cluster_id, from: self.disk, move_count, stamp: self.stamp, body }
     }
 
     fn send_message(&mut self, to: NodeIndex, body: Body) {

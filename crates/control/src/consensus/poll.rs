@@ -135,7 +135,10 @@ impl Consensus {
         if reply.membership_version > poll.membership.version {
             poll.newer_peer = reply.membership.is_none().then_some(from.0);
             let members = reply.membership.iter().flat_map(|newer| &newer.members);
-            let unknown = members.filter(|(node, _)| !poll.membership.members.contains_key(node));
+            let unknown = members.filter(|(node, member)| {
+                let known = poll.membership.members.get(node);
+                known.is_none_or(|known| known.get_fencing_token() < member.get_fencing_token())
+            });
             self.address_updates
                 .extend(unknown.map(|(node, member)| (*node, member.descriptor.address.clone())));
         }

@@ -34,6 +34,11 @@ impl PeerStamps {
         Ok(())
     }
 
+    pub fn get_sync_count(&self, disk: DiskId) -> u64 {
+        let known = self.stamps.get(&disk.0).filter(|(incarnation, _)| *incarnation == disk.1);
+        known.map_or(0, |(_, stamp)| stamp.sync_count)
+    }
+
     pub fn get_unsaved_count(&self) -> usize {
         self.unsaved.len()
     }

@@ -85,6 +85,7 @@ impl From<MemberStateV1> for MemberState {
     fn from(old: MemberStateV1) -> Self {
         Self {
             incarnation: old.incarnation,
+            move_count: 0,
             disk_nonce: old.disk_nonce,
             voting_incarnation: old.voting_incarnation,
             descriptor: old.descriptor,

@@ -44,6 +44,16 @@ impl State {
         HistoryPoint { index: self.position.index, start: self.history.0.back().copied() }
     }
 
+    /// The point after `entries`, which follow this state, without their other effects.
+    pub fn compute_history_point(&self, entries: &[Entry]) -> HistoryPoint {
+        let mut state = self.clone();
+        for entry in entries {
+            state.position = entry.position;
+            state.record_history(entry);
+        }
+        state.get_history_point()
+    }
+
     /// True only if no log contains the entries of both this state and `point`.
     pub fn contradicts(&self, point: HistoryPoint) -> bool {
         let (Some(other), starts) = (point.start, &self.history.0) else { return false };

@@ -8,6 +8,7 @@ use crate::{NodeDescriptor, Rejection};
 use hashfold_model::{
     DiskId, MIN_PRODUCTION_NODE_COUNT, Member, MemberRole, NodeIndex, REPLICA_COUNT,
 };
+use hashfold_transport::FencingToken;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -25,6 +26,8 @@ pub struct Membership {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MemberState {
     pub incarnation: u32,
+    /// Each change of the address raises it, and so fences the directory at the earlier one.
+    pub move_count: u32,
     pub disk_nonce: u64,
     /// The incarnation that holds this index's vote: the current one, a predecessor, or none.
     pub voting_incarnation: Option<u32>,
@@ -50,6 +53,7 @@ impl MemberState {
     fn new(applicant: Applicant, incarnation: u32) -> Self {
         Self {
             incarnation,
+            move_count: 0,
             disk_nonce: applicant.disk_nonce,
             voting_incarnation: None,
             descriptor: applicant.descriptor,
@@ -59,6 +63,15 @@ impl MemberState {
             is_drained: false,
             is_leaving: false,
         }
+    }
+
+    pub fn get_fencing_token(&self) -> FencingToken {
+        FencingToken { incarnation: self.incarnation, move_count: self.move_count }
+    }
+
+    /// False for a member that was absent from a restore, until a node joins at its index.
+    pub fn has_machine(&self) -> bool {
+        !self.descriptor.address.is_empty()
     }
 
     pub fn is_learner(&self) -> bool {
@@ -166,6 +179,26 @@ impl Membership {
             Some(member) => incarnation < member.incarnation,
             None => self.removed.get(&index).is_some_and(|(last, _)| incarnation <= *last),
         }
+    }
+
+    /// Whether the directory with `token` was replaced, removed, or moved away from.
+    pub fn is_fenced(&self, index: NodeIndex, token: FencingToken) -> bool {
+        self.is_retired((index, token.incarnation))
+            || self.members.get(&index).is_some_and(|member| token < member.get_fencing_token())
+    }
+
+    pub(super) fn update_descriptor(
+        &mut self,
+        (index, incarnation): DiskId,
+        move_count: u32,
+        descriptor: NodeDescriptor,
+    ) -> Result<(), Rejection> {
+        let member = (self.members.get_mut(&index))
+            .filter(|member| member.get_fencing_token() == FencingToken { incarnation, move_count })
+            .ok_or(Rejection::StaleMembership)?;
+        member.move_count += u32::from(member.descriptor.address != descriptor.address);
+        member.descriptor = descriptor;
+        Ok(())
     }
 
     /// The incarnation that the applicant's disk was given, if it is the latest at its index.

@@ -16,6 +16,7 @@ mod membership;
 mod model_check;
 mod publications;
 mod refunds;
+mod restore;
 pub mod retention;
 mod reviews;
 mod stability;
@@ -28,6 +29,7 @@ pub use history::{History, HistoryPoint};
 pub use membership::{Configuration, MemberState, Membership};
 pub use publications::Faults;
 pub use refunds::{ProvisionalPayment, ProvisionalQueue, Refund};
+pub use restore::{Restore, RestoredDisk};
 pub use reviews::{Doubts, NO_NODE, ReviewCommand};
 pub use statements::{Payment, Settlement, StatementState, Verification};
 
@@ -44,6 +46,7 @@ use std::sync::Arc;
 pub struct State {
     /// Random. Nodes ignore messages from other clusters.
     pub cluster_id: u64,
+    pub restore_point: Option<restore::RestorePoint>,
     /// The last applied entry.
     pub position: Position,
     /// The last entry that may have written to the table.
@@ -133,7 +136,7 @@ impl State {
     ) -> Result<Vec<ProposalResult>, ApplyError> {
         let log_index = entry.position.index;
         assert_eq!(log_index, self.position.index + 1, "entries are applied in order");
-        self.position = entry.position;
+        let previous_position = std::mem::replace(&mut self.position, entry.position);
         self.record_history(entry);
         let (mut results, previous_membership) = (Vec::new(), self.membership.clone());
         if entry.is_configuration && entry.get_format_version() >= 3 && !entry.data.is_empty() {
@@ -176,6 +179,7 @@ impl State {
                     self.edit_membership().transition = Some(transition);
                 }
             }
+            Payload::Restore(restore) => self.apply_restore(restore, previous_position),
             Payload::EndTransition => {
                 if entry.get_format_version() >= 4 {
                     self.cover_promoted_disks();
@@ -307,6 +311,9 @@ impl<R: Records> Transaction<'_, R> {
                 if self.state.get_tenant(tenant)?.deletion_epoch != deletion_epoch {
                     return Err(Rejection::StaleDeletionState(tenant).into());
                 }
+            }
+            Command::UpdateDescriptor { disk, move_count, descriptor } => {
+                self.state.edit_membership().update_descriptor(disk, move_count, descriptor)?;
             }
             Command::UpdateMember { node, incarnation, descriptor } => {
                 let member = self.state.edit_member(node)?;

@@ -3,7 +3,8 @@
 use bytes::Bytes;
 use hashfold_control::{
     Applied, Attachment, Bootstrap, Command, Control, ControlError, ControlOptions, Coverage,
-    EndState, JobEnd, JobSpec, JobTotals, Lookup, MemoryPermit, NodeDescriptor, Tuning, hash_token,
+    DirectoryCopy, EndState, JobEnd, JobSpec, JobTotals, Lookup, MemoryPermit, NodeDescriptor,
+    Tuning, hash_token,
 };
 use hashfold_model::{ClusterView, Hash, JobId, MemberRole, NodeIndex, Object, Outcome, TenantId};
 use hashfold_store::SimulatedDisk;
@@ -31,6 +32,8 @@ pub struct Cluster {
     pub processes: BTreeMap<NodeIndex, Process>,
     /// The nodes below this index are the peers of a starting node.
     pub founder_count: u32,
+    /// The port in the address of a starting node. The default is 1.
+    pub ports: BTreeMap<NodeIndex, u16>,
     founding_permit: Arc<MemoryPermit>,
     tuning: Tuning,
     next_seed: u64,
@@ -50,6 +53,7 @@ impl Cluster {
             disks: BTreeMap::new(),
             processes: BTreeMap::new(),
             founder_count: node_count,
+            ports: BTreeMap::new(),
             founding_permit: Arc::default(),
             tuning,
             next_seed: seed << 20,
@@ -67,7 +71,7 @@ impl Cluster {
         let seed = self.next_seed;
         let disk = self.disks.entry(node).or_insert_with(|| SimulatedDisk::new(seed));
         let descriptor = NodeDescriptor {
-            address: format!("node{node}:1"),
+            address: format!("node{node}:{}", self.ports.get(&node).unwrap_or(&1)),
             endpoint: format!("http://node{node}:{seed}"),
             slot_count: 1,
             failure_domain: String::new(),
@@ -95,6 +99,34 @@ impl Cluster {
     pub fn crash_node(&mut self, node: NodeIndex) {
         self.processes.remove(&node).expect("the node runs").tasks.shut_down();
         self.disks[&node].crash();
+    }
+
+    pub async fn start_nodes(&mut self, nodes: impl IntoIterator<Item = NodeIndex>) {
+        for node in nodes {
+            self.start_node(node).await;
+        }
+    }
+
+    /// Stops all nodes, and does what `hashfold cluster restore` does to each disk with a log.
+    pub async fn mark_for_restore(&mut self, absent_nodes: &[NodeIndex]) {
+        Vec::from_iter(self.processes.keys().copied())
+            .iter()
+            .for_each(|node| self.crash_node(*node));
+        for disk in self.disks.values() {
+            let copy = DirectoryCopy::open(Arc::new(disk.clone()), &Tasks::simulated()).unwrap();
+            let Some(copy) = copy else { continue };
+            self.next_seed += 1;
+            let absent_nodes = absent_nodes.iter().copied().collect();
+            copy.mark_for_restore(self.next_seed, absent_nodes).await.unwrap();
+        }
+    }
+
+    /// Checks this for 30 s of simulated time.
+    pub async fn assert_no_node_serves(&self) {
+        for _ in 0..3000 {
+            assert!(self.processes.values().all(|process| !process.control.is_ready()));
+            sleep(Duration::from_millis(10)).await;
+        }
     }
 
     pub async fn restart_all_nodes(&mut self) {

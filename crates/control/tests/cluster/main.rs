@@ -4,5 +4,7 @@ mod commands;
 mod failures;
 mod harness;
 mod membership;
+mod moves;
+mod restores;
 mod rollbacks;
 mod seeded_faults;

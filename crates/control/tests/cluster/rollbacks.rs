@@ -9,12 +9,6 @@ use tokio::time::sleep;
 const LOST_NUMBERS: Range<u64> = 1000..2000;
 const LATER_NUMBERS: Range<u64> = 2000..3000;
 
-async fn start_nodes(cluster: &mut Cluster, nodes: Range<u32>) {
-    for node in nodes {
-        cluster.start_node(node).await;
-    }
-}
-
 async fn publish_in_entries(cluster: &Cluster, node: u32, first_number: u64, entry_count: u64) {
     for number in (first_number..).step_by(10).take(entry_count as usize) {
         cluster.publish_range(node, number..number + 10).await;
@@ -47,7 +41,7 @@ async fn check_divergence(seed: u64, entry_counts: [u64; 2], restart_counts: [u3
         if branch == 1 {
             (0..3).for_each(|node| cluster.crash_node(node));
             cluster.disks[&2].roll_back(&snapshot);
-            start_nodes(&mut cluster, 2..5).await;
+            cluster.start_nodes(2..5).await;
         }
         cluster.wait_until_ready().await;
         publish_in_entries(&cluster, 2, numbers.start, entry_counts[branch]).await;
@@ -55,7 +49,7 @@ async fn check_divergence(seed: u64, entry_counts: [u64; 2], restart_counts: [u3
             cluster.restart_all_nodes().await;
         }
     }
-    start_nodes(&mut cluster, 0..2).await;
+    cluster.start_nodes(0..2).await;
     sleep(Duration::from_secs(10)).await;
     cluster.wait_until_settled().await;
     cluster.publish_range(0, 10..20).await;
@@ -91,140 +85,5 @@ async fn nodes_agree_on_one_log_after_an_unnoticed_rollback() {
                 check_divergence(seed, entry_counts, restart_counts).await;
             }
         }
-    }
-}
-
-/// Copies each disk during a rolling restart, and then restores all of them.
-async fn restore_rolling_backups(node_count: u32, seed: u64) -> Cluster {
-    let mut cluster = Cluster::start_tuned(node_count, seed, Tuning::default()).await;
-    let mut snapshots = Vec::new();
-    for node in 0..node_count {
-        cluster.publish_range(node, u64::from(node)..u64::from(node) + 1).await;
-        cluster.crash_node(node);
-        snapshots.push(cluster.disks[&node].take_snapshot());
-        cluster.start_node(node).await;
-        // Followers learn each other's sync counts only from the polls after a start.
-        for _ in 0..2 {
-            cluster.wait_until_settled().await;
-            cluster.restart_all_nodes().await;
-        }
-        cluster.wait_until_settled().await;
-    }
-    for (node, snapshot) in (0..).zip(&snapshots) {
-        cluster.crash_node(node);
-        cluster.disks[&node].roll_back(snapshot);
-    }
-    cluster
-}
-
-#[tokio::test(start_paused = true)]
-async fn cluster_that_is_restored_from_rolling_backups_serves_the_newest_log() {
-    for (node_count, seed) in [2, 3, 5, 8].into_iter().flat_map(|n| (0..3).map(move |s| (n, s))) {
-        let mut cluster = restore_rolling_backups(node_count, seed).await;
-        start_nodes(&mut cluster, 0..node_count).await;
-        cluster.wait_until_settled().await;
-        cluster.assert_published(0..node_count.into()).await;
-        cluster.restart_all_nodes().await;
-        cluster.assert_published(0..node_count.into()).await;
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn restored_majority_waits_for_the_voter_with_the_newest_log() {
-    let mut cluster = restore_rolling_backups(5, 1).await;
-    start_nodes(&mut cluster, 0..4).await;
-    sleep(Duration::from_secs(100)).await;
-    assert!(cluster.processes.values().all(|process| !process.control.is_ready()));
-    cluster.start_node(4).await;
-    cluster.wait_until_settled().await;
-    cluster.assert_published(0..5).await;
-}
-
-/// Each node restarts only once, and the leader last, so no election spreads the sync counts.
-#[tokio::test(start_paused = true)]
-async fn restored_followers_wait_for_the_newer_copy_of_the_leader() {
-    for (node_count, early_count) in [(3, 2), (5, 3), (5, 4), (8, 7), (25, 13), (26, 25)] {
-        for seed in 0..3 {
-            let mut cluster = Cluster::start_tuned(node_count, seed, Tuning::default()).await;
-            cluster.wait_until_settled().await;
-            let leader = cluster.find_leader().unwrap();
-            let nodes = Vec::from_iter((0..node_count).filter(|n| *n != leader).chain([leader]));
-            let mut snapshots = Vec::new();
-            for &node in &nodes {
-                if node == leader {
-                    cluster.publish_range(leader, 0..10).await;
-                }
-                cluster.crash_node(node);
-                snapshots.push(cluster.disks[&node].take_snapshot());
-                // With seed 0, the restart is too short to add a log entry.
-                sleep(Duration::from_secs(5 * seed)).await;
-                cluster.start_node(node).await;
-                cluster.wait_until_settled().await;
-            }
-            for (&node, snapshot) in nodes.iter().zip(&snapshots) {
-                cluster.crash_node(node);
-                cluster.disks[&node].roll_back(snapshot);
-            }
-            for (started_count, &node) in nodes.iter().enumerate() {
-                if started_count == early_count {
-                    sleep(Duration::from_secs(30)).await;
-                }
-                cluster.start_node(node).await;
-            }
-            cluster.wait_until_settled().await;
-            cluster.assert_published(0..10).await;
-        }
-    }
-}
-
-/// Copies the disks of `copied_count` founders, grows the cluster, stops it, and restores the copies.
-async fn restore_founders_after_growth(copied_count: u32, node_count: u32, seed: u64) -> Cluster {
-    let mut cluster = Cluster::start_tuned(copied_count, seed, Tuning::default()).await;
-    cluster.publish_range(0, 0..10).await;
-    (0..copied_count).for_each(|node| cluster.crash_node(node));
-    let snapshots = Vec::from_iter(cluster.disks.values().map(|disk| disk.take_snapshot()));
-    start_nodes(&mut cluster, 0..node_count).await;
-    cluster.wait_until_settled().await;
-    cluster.publish_range(0, 10..20).await;
-    for _ in 0..2 {
-        cluster.restart_all_nodes().await;
-        cluster.wait_until_settled().await;
-    }
-    (0..node_count).for_each(|node| cluster.crash_node(node));
-    for (node, snapshot) in (0..).zip(&snapshots) {
-        cluster.disks[&node].roll_back(snapshot);
-    }
-    cluster.founder_count = node_count;
-    cluster
-}
-
-/// The nodes from `early_count` on start late. In the last two cases the current disks are no majority.
-#[tokio::test(start_paused = true)]
-async fn old_copies_of_a_smaller_cluster_wait_for_the_later_voters() {
-    for (copied_count, early_count, node_count) in [(1, 3, 5), (2, 3, 5), (3, 4, 5), (2, 3, 4)] {
-        for seed in 0..4 {
-            let mut cluster = restore_founders_after_growth(copied_count, node_count, seed).await;
-            start_nodes(&mut cluster, copied_count..early_count).await;
-            sleep(Duration::from_secs(2)).await;
-            start_nodes(&mut cluster, 0..copied_count).await;
-            for _ in 0..3000 {
-                let is_ready = cluster.processes.values().any(|process| process.control.is_ready());
-                assert!(!is_ready, "copied_count {copied_count} of {node_count}, seed {seed}");
-                sleep(Duration::from_millis(10)).await;
-            }
-            start_nodes(&mut cluster, early_count..node_count).await;
-            cluster.wait_until_settled().await;
-            cluster.assert_published(0..20).await;
-        }
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn old_copy_of_the_only_voter_follows_the_second_voter() {
-    for seed in 0..4 {
-        let mut cluster = restore_founders_after_growth(1, 2, seed).await;
-        start_nodes(&mut cluster, 0..2).await;
-        cluster.wait_until_settled().await;
-        cluster.assert_published(0..20).await;
     }
 }

@@ -3,9 +3,10 @@
 use super::process::{
     POLL_INTERVAL, are_ports_free, assign_ports, find_process, spawn_node, stop_nodes,
 };
+use super::restore::{is_running, separate_relocated_cluster};
 use crate::ExitStatus;
 use anyhow::{Context, Result, anyhow};
-use hashfold_client::{Client, ClusterDirectory};
+use hashfold_client::{Client, ClusterDirectory, LocalNode};
 use hashfold_model::{MemberRole, NodeIndex};
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -27,6 +28,15 @@ pub fn lock_directory(path: &Path) -> Result<File> {
 
 pub fn has_store(directory: &ClusterDirectory, index: NodeIndex) -> bool {
     directory.get_data_directory(index).join("store").exists()
+}
+
+/// A dying process releases its lock slightly before its sockets.
+fn has_taken_port(node: &LocalNode) -> bool {
+    (0..10).all(|_| {
+        let is_taken = !are_ports_free(node);
+        std::thread::sleep(POLL_INTERVAL * u32::from(is_taken));
+        is_taken
+    })
 }
 
 /// Stops a node that has left the cluster, and takes it out of `cluster.json`.
@@ -73,7 +83,7 @@ impl<'a> Launch<'a> {
         let (mut progress_at, mut reported_at) = (Instant::now(), Instant::now());
         let client = Client::new(ClusterDirectory::open(self.path)?.get_client_options()?)?;
         while !self.pending.is_empty() {
-            let directory = self.start_stopped_nodes()?;
+            let directory = self.start_stopped_nodes().await?;
             for node in &directory.nodes {
                 if self.pending.contains_key(&node.index) {
                     if !client.is_ready(&node.get_endpoint()).await {
@@ -116,25 +126,24 @@ impl<'a> Launch<'a> {
     }
 
     /// Also restarts a node that was still dying earlier, or lost its port to another program.
-    pub fn start_stopped_nodes(&mut self) -> Result<ClusterDirectory> {
+    pub async fn start_stopped_nodes(&mut self) -> Result<ClusterDirectory> {
         let _lock = lock_directory(self.path)?;
         let mut directory = ClusterDirectory::open(self.path)?;
         self.pending.retain(|index, _| directory.nodes.iter().any(|node| node.index == *index));
         let (mut stopped, mut displaced) = (Vec::new(), Vec::new());
+        let is_first_start = !is_running(&directory);
         for node in &directory.nodes {
-            let Some(child) = self.pending.get_mut(&node.index) else { continue };
+            let Some(child) = self.pending.get_mut(&node.index) else {
+                // The seeds must not name the cluster from which this directory was copied.
+                displaced.extend((is_first_start && has_taken_port(node)).then_some(node.index));
+                continue;
+            };
             let exit_status = child.as_mut().map(Child::try_wait).transpose()?.flatten();
             if find_process(&directory, node.index).is_some() {
                 continue;
             }
             stopped.push(node.index);
-            // A dying process releases its lock slightly before its sockets.
-            let is_port_taken = (0..10).all(|_| {
-                let is_taken = !are_ports_free(node);
-                std::thread::sleep(POLL_INTERVAL * u32::from(is_taken));
-                is_taken
-            });
-            if is_port_taken {
+            if has_taken_port(node) {
                 displaced.push(node.index);
             } else if let Some(status) = exit_status {
                 let log = std::fs::read(directory.get_log_path(node.index))?;
@@ -151,6 +160,9 @@ impl<'a> Launch<'a> {
             eprintln!("Nodes {displaced:?} get new ports, because theirs are in use.");
             assign_ports(&mut directory, &displaced)?;
             directory.save()?;
+        }
+        if !stopped.is_empty() {
+            separate_relocated_cluster(self.path, &directory).await?;
         }
         for node in directory.nodes.iter().filter(|node| stopped.contains(&node.index)) {
             self.pending.insert(node.index, spawn_node(&directory, node)?);

@@ -174,11 +174,8 @@ impl HealthSurvey {
 }
 
 impl Maintenance {
-    /// `None` while the node has no view, cannot read the ledger, or knows of a rollback that it lacks.
+    /// `None` while the node has no view, or cannot read the ledger.
     pub(crate) fn find_losses(&self) -> Option<Arc<Losses>> {
-        if self.control.has_unrecorded_rollback() {
-            return None;
-        }
         let (ledger, view) = (self.control.get_disk_ledger().ok()?, self.get_view());
         if view.members().is_empty() || view.version() < ledger.view_version {
             return None;

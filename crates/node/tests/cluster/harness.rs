@@ -53,6 +53,8 @@ pub struct Cluster {
     pub nodes: BTreeMap<NodeIndex, Node>,
     pub network: SimulatedNetwork,
     pub disks: Vec<SimulatedDisk>,
+    /// The addresses at which the initial disks were written, if they were.
+    stored_addresses: BTreeMap<NodeIndex, String>,
     engines: Vec<Arc<dyn Engine>>,
     objects: Vec<Object>,
     serial: u64,
@@ -93,8 +95,18 @@ impl Cluster {
     ) -> Self {
         let node_count = engines.len() as u32;
         let network = SimulatedNetwork::new(1);
+        let used_disks = disks
+            .iter()
+            .filter(|disk| !hashfold_store::Disk::list_files(*disk, "").unwrap().is_empty());
+        let copies = used_disks.filter_map(|disk| {
+            hashfold_control::DirectoryCopy::open(Arc::new(disk.clone()), &Tasks::simulated())
+                .unwrap()
+        });
         let mut cluster = Self {
             nodes: BTreeMap::new(),
+            stored_addresses: copies
+                .map(|copy| (copy.summary.index, copy.summary.address))
+                .collect(),
             network,
             disks,
             engines,
@@ -119,7 +131,11 @@ impl Cluster {
     pub async fn start_node(&mut self, node: NodeIndex) {
         self.serial += 1;
         let descriptor = NodeDescriptor {
-            address: format!("node-{node}:1"),
+            address: self
+                .stored_addresses
+                .get(&node)
+                .cloned()
+                .unwrap_or_else(|| format!("node-{node}:1")),
             endpoint: String::new(),
             slot_count: 2,
             failure_domain: String::new(),

@@ -2,9 +2,12 @@
 
 use crate::deletion::{create_directory, delete_object, is_readable, put_objects};
 use crate::harness::{Cluster, TENANT, create_step};
+use hashfold_control::DirectoryCopy;
 use hashfold_model::Object;
 use hashfold_node::DeletionStatus;
+use hashfold_transport::Tasks;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
 
@@ -38,9 +41,13 @@ async fn a_restored_rolling_backup_reports_its_losses() {
         }
         restart_nodes(&mut cluster, 0..0).await;
         cluster.disks.iter().zip(&snapshots).for_each(|(disk, snapshot)| disk.roll_back(snapshot));
+        for (disk_nonce, disk) in (0..).zip(&cluster.disks) {
+            let copy = DirectoryCopy::open(Arc::new(disk.clone()), &Tasks::simulated()).unwrap();
+            copy.unwrap().mark_for_restore(disk_nonce, <_>::default()).await.unwrap();
+        }
         restart_nodes(&mut cluster, 0..7).await;
         if is_interrupted {
-            // The disks no longer look old, and the ledger does not have the rollback yet.
+            // The disks no longer look old, and no repair has run yet.
             while cluster.get_gateway().control().get_status().leader.is_none() {
                 sleep(Duration::from_micros(100)).await;
             }

@@ -12,6 +12,7 @@ mod removals;
 mod removed_coordinator;
 mod repair_beside_full_disk;
 mod repeated_deletion;
+mod restore;
 mod shared_entries;
 mod successive_failures;
 mod two_outages;
@@ -67,6 +68,7 @@ pub async fn run_script(cluster: &Arc<Cluster>, random: &mut Random) -> bool {
         Scenario::InheritedDirectory => create_script().run_inherited_directory().await,
         Scenario::PublicationOutage => create_script().run_publication_outage().await,
         Scenario::RepeatedDeletion => create_script().run_repeated_deletion().await,
+        Scenario::Restore => create_script().run_restore().await,
         Scenario::TwoOutages => create_script().run_two_outages().await,
         Scenario::SuccessiveFailures => create_script().run_successive_failures().await,
         Scenario::InterruptedRemoval => create_script().run_interrupted_removal().await,

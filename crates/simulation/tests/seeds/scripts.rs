@@ -20,6 +20,19 @@ fn nothing_is_lost_or_reported_absent_after_two_overlapping_outages() {
     check_seeds(Scenario::TwoOutages, 4);
 }
 
+#[test]
+fn a_restored_cluster_has_everything_from_before_its_backup() {
+    check_seeds(Scenario::Restore, 8);
+}
+
+/// Above 24 nodes, a rolling backup gives every disk a new incarnation.
+#[test]
+fn a_large_restored_cluster_has_everything_from_before_its_backup() {
+    let options =
+        Options { scenario: Some(Scenario::Restore), node_count: Some(26), ..Options::default() };
+    assert_no_violation(&collect_reports(0..3, &options));
+}
+
 /// For the scenarios that have few objects, and so need more seeds for as many reads.
 fn check_small_seeds(scenario: Scenario) {
     let reports =

@@ -1,6 +1,7 @@
-//! Chooses the address of a peer, and keeps a replaced disk from taking over its successor's index.
+//! Chooses the address of a peer, and keeps a replaced or moved disk from taking its successor's index.
 
 use super::handshake::Hello;
+use crate::FencingToken;
 
 #[derive(Default)]
 pub(super) struct Addresses {
@@ -10,7 +11,7 @@ pub(super) struct Addresses {
     stored: String,
     uses_stored: bool,
     /// The highest that is known at the peer's index.
-    pub incarnation: Option<u32>,
+    pub token: Option<FencingToken>,
 }
 
 impl Addresses {
@@ -27,21 +28,21 @@ impl Addresses {
     }
 
     /// Returns whether the disk replaces a known one.
-    pub fn set_member(&mut self, incarnation: u32, address: String) -> bool {
-        // A replay of the log passes through earlier incarnations.
-        if Some(incarnation) < self.incarnation {
+    pub fn set_member(&mut self, token: FencingToken, address: String) -> bool {
+        // A replay of the log passes through earlier tokens.
+        if Some(token) < self.token {
             return false;
         }
         self.stored = address;
-        let is_replacement = self.raise_incarnation(Some(incarnation));
+        let is_replacement = self.raise_token(Some(token));
         self.uses_stored |= is_replacement || self.announced.is_empty();
         is_replacement
     }
 
-    /// Returns whether `incarnation` replaces a known one.
-    pub fn raise_incarnation(&mut self, incarnation: Option<u32>) -> bool {
-        let is_replacement = self.incarnation.is_some() && incarnation > self.incarnation;
-        self.incarnation = self.incarnation.max(incarnation);
+    /// Returns whether `token` replaces a known one.
+    pub fn raise_token(&mut self, token: Option<FencingToken>) -> bool {
+        let is_replacement = self.token.is_some() && token > self.token;
+        self.token = self.token.max(token);
         is_replacement
     }
 
@@ -55,6 +56,6 @@ impl Addresses {
     /// Whether the process may receive the packets for its index. At the member's own address, an
     /// empty or outdated disk must hear from the cluster in order to join again.
     pub fn is_current(&self, hello: &Hello) -> bool {
-        hello.incarnation >= self.incarnation || hello.address == self.stored
+        hello.token >= self.token || hello.address == self.stored
     }
 }

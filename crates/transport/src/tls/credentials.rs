@@ -69,6 +69,21 @@ impl Credentials {
         Ok(Self { ca_certificate_pem: certificate.pem(), ca_key_pem: key.serialize_pem() })
     }
 
+    /// The same certificate and key, in the text that [`Self::generate`] would give them.
+    pub fn normalize_pem(&self) -> Result<Self, CredentialsError> {
+        let normalize = |text: &str, label: &str| {
+            let sections = pem::parse_many(text).map_err(convert_error)?;
+            let section = sections.into_iter().find(|section| section.tag() == label);
+            let section =
+                section.ok_or_else(|| convert_error(format!("found no PEM section {label:?}")))?;
+            Ok(pem::encode(&pem::Pem::new(label, section.into_contents())))
+        };
+        Ok(Self {
+            ca_certificate_pem: normalize(&self.ca_certificate_pem, "CERTIFICATE")?,
+            ca_key_pem: normalize(&self.ca_key_pem, "PRIVATE KEY")?,
+        })
+    }
+
     /// The TLS configuration of an HTTP API that clients reach at `hosts`, names or IP addresses.
     pub fn create_api_config(&self, hosts: Vec<String>) -> Result<ServerConfig, CredentialsError> {
         let (certificate, key) =

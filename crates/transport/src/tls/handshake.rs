@@ -6,8 +6,8 @@
 //! 3. Each side sends a length-prefixed message: the protocol version, a `Hello` and its cluster ID.
 
 use super::credentials::get_peer_name;
-use crate::Lane;
 use crate::cluster_id::ClusterId;
+use crate::{FencingToken, Lane};
 use hashfold_model::{NodeIndex, wire};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -33,8 +33,8 @@ pub(crate) struct Hello {
     pub address: String,
     /// Random, so that peers notice a restart.
     pub process_nonce: u64,
-    /// `None` until the cluster has admitted the sender's disk.
-    pub incarnation: Option<u32>,
+    /// `None` until the cluster has admitted the sender's disk at `address`.
+    pub token: Option<FencingToken>,
 }
 
 pub(crate) struct Handshaker {

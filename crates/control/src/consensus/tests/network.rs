@@ -60,9 +60,9 @@ pub struct Cost {
 
 fn create_node(now: Instant, state: &State, local_index: NodeIndex) -> Node {
     let tuning = Tuning::default();
-    let (address, seed_peers, seed) = (String::new(), Vec::new(), local_index.into());
-    let options = ConsensusOptions { local_index, address, seed_peers, seed, tuning };
-    let saved = SavedState::new(0, state.clone(), true);
+    let (seed_peers, seed) = (Vec::new(), local_index.into());
+    let options = ConsensusOptions { local_index, seed_peers, seed, tuning };
+    let saved = SavedState::new((local_index, 0), state.clone(), true);
     let mut consensus = Consensus::new(now, options, saved).unwrap();
     consensus.set_table_complete(true);
     Node {

@@ -1,0 +1,277 @@
+//! Clusters that are restored from copies of their disks.
+
+use crate::harness::*;
+use hashfold_control::{Command, Tuning};
+use std::time::Duration;
+use tokio::time::sleep;
+
+/// Copies each disk during a rolling restart, and then replaces all of them with their copies.
+async fn roll_back_to_rolling_backups(node_count: u32, seed: u64) -> Cluster {
+    let mut cluster = Cluster::start_tuned(node_count, seed, Tuning::default()).await;
+    let mut snapshots = Vec::new();
+    for node in 0..node_count {
+        cluster.publish_range(node, u64::from(node)..u64::from(node) + 1).await;
+        cluster.crash_node(node);
+        snapshots.push(cluster.disks[&node].take_snapshot());
+        cluster.start_node(node).await;
+        // Followers learn each other's sync counts only from the polls after a start.
+        for _ in 0..2 {
+            cluster.wait_until_settled().await;
+            cluster.restart_all_nodes().await;
+        }
+        cluster.wait_until_settled().await;
+    }
+    for (node, snapshot) in (0..).zip(&snapshots) {
+        cluster.crash_node(node);
+        cluster.disks[&node].roll_back(snapshot);
+    }
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+async fn cluster_that_is_restored_from_rolling_backups_serves_the_newest_log() {
+    for (node_count, seed) in [2, 3, 5, 8].into_iter().flat_map(|n| (0..3).map(move |s| (n, s))) {
+        let mut cluster = roll_back_to_rolling_backups(node_count, seed).await;
+        cluster.mark_for_restore(&[]).await;
+        cluster.start_nodes(0..node_count).await;
+        cluster.wait_until_settled().await;
+        cluster.assert_published(0..node_count.into()).await;
+        cluster.restart_all_nodes().await;
+        cluster.assert_published(0..node_count.into()).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn restored_majority_waits_for_the_voter_with_the_newest_log() {
+    let mut cluster = roll_back_to_rolling_backups(5, 1).await;
+    cluster.mark_for_restore(&[]).await;
+    cluster.start_nodes(0..4).await;
+    sleep(Duration::from_secs(100)).await;
+    assert!(cluster.processes.values().all(|process| !process.control.is_ready()));
+    cluster.start_node(4).await;
+    cluster.wait_until_settled().await;
+    cluster.assert_published(0..5).await;
+}
+
+/// Each node restarts only once, and the leader last, so no election spreads the sync counts.
+#[tokio::test(start_paused = true)]
+async fn restored_followers_wait_for_the_newer_copy_of_the_leader() {
+    for (node_count, early_count) in [(3, 2), (5, 3), (5, 4), (8, 7), (25, 13), (26, 25)] {
+        for seed in 0..3 {
+            let mut cluster = Cluster::start_tuned(node_count, seed, Tuning::default()).await;
+            cluster.wait_until_settled().await;
+            let leader = cluster.find_leader().unwrap();
+            let nodes = Vec::from_iter((0..node_count).filter(|n| *n != leader).chain([leader]));
+            let mut snapshots = Vec::new();
+            for &node in &nodes {
+                if node == leader {
+                    cluster.publish_range(leader, 0..10).await;
+                }
+                cluster.crash_node(node);
+                snapshots.push(cluster.disks[&node].take_snapshot());
+                // With seed 0, the restart is too short to add a log entry.
+                sleep(Duration::from_secs(5 * seed)).await;
+                cluster.start_node(node).await;
+                cluster.wait_until_settled().await;
+            }
+            for (&node, snapshot) in nodes.iter().zip(&snapshots) {
+                cluster.crash_node(node);
+                cluster.disks[&node].roll_back(snapshot);
+            }
+            cluster.mark_for_restore(&[]).await;
+            for (started_count, &node) in nodes.iter().enumerate() {
+                if started_count == early_count {
+                    sleep(Duration::from_secs(30)).await;
+                }
+                cluster.start_node(node).await;
+            }
+            cluster.wait_until_settled().await;
+            cluster.assert_published(0..10).await;
+        }
+    }
+}
+
+/// Copies the disks of `copied_count` founders, grows the cluster, stops it, and restores the copies.
+async fn restore_founders_after_growth(copied_count: u32, node_count: u32, seed: u64) -> Cluster {
+    let mut cluster = Cluster::start_tuned(copied_count, seed, Tuning::default()).await;
+    cluster.publish_range(0, 0..10).await;
+    (0..copied_count).for_each(|node| cluster.crash_node(node));
+    let snapshots = Vec::from_iter(cluster.disks.values().map(|disk| disk.take_snapshot()));
+    cluster.start_nodes(0..node_count).await;
+    cluster.wait_until_settled().await;
+    cluster.publish_range(0, 10..20).await;
+    for _ in 0..2 {
+        cluster.restart_all_nodes().await;
+        cluster.wait_until_settled().await;
+    }
+    (0..node_count).for_each(|node| cluster.crash_node(node));
+    for (node, snapshot) in (0..).zip(&snapshots) {
+        cluster.disks[&node].roll_back(snapshot);
+    }
+    cluster.founder_count = node_count;
+    cluster
+}
+
+/// The nodes from `early_count` on start late. In the last two cases the current disks are no majority.
+#[tokio::test(start_paused = true)]
+async fn old_copies_of_a_smaller_cluster_wait_for_the_later_voters() {
+    for (copied_count, early_count, node_count) in [(1, 3, 5), (2, 3, 5), (3, 4, 5), (2, 3, 4)] {
+        for seed in 0..4 {
+            let mut cluster = restore_founders_after_growth(copied_count, node_count, seed).await;
+            cluster.start_nodes(copied_count..early_count).await;
+            sleep(Duration::from_secs(2)).await;
+            cluster.start_nodes(0..copied_count).await;
+            cluster.assert_no_node_serves().await;
+            cluster.start_nodes(early_count..node_count).await;
+            if 2 * copied_count >= node_count {
+                cluster.assert_no_node_serves().await;
+                cluster.mark_for_restore(&[]).await;
+                cluster.start_nodes(0..early_count).await;
+                cluster.assert_no_node_serves().await;
+                cluster.start_nodes(early_count..node_count).await;
+            }
+            cluster.wait_until_settled().await;
+            cluster.assert_published(0..20).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn old_copy_of_the_only_voter_follows_the_second_voter() {
+    for seed in 0..4 {
+        let mut cluster = restore_founders_after_growth(1, 2, seed).await;
+        cluster.start_nodes(0..2).await;
+        cluster.assert_no_node_serves().await;
+        cluster.mark_for_restore(&[]).await;
+        cluster.start_nodes(0..2).await;
+        cluster.wait_until_settled().await;
+        cluster.assert_published(0..20).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn old_copies_serve_only_after_the_command() {
+    let mut cluster = roll_back_to_rolling_backups(5, 0).await;
+    cluster.start_nodes(0..5).await;
+    cluster.assert_no_node_serves().await;
+    cluster.mark_for_restore(&[]).await;
+    cluster.start_nodes(0..5).await;
+    cluster.wait_until_settled().await;
+    cluster.assert_published(0..5).await;
+    assert_eq!(cluster.get_control(0).get_voters(), [(0, 1), (1, 1), (2, 1), (3, 1), (4, 0)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn copies_of_a_stopped_cluster_keep_their_incarnations_at_new_addresses() {
+    for node_count in [1, 2, 5, 30] {
+        let mut cluster = Cluster::start(node_count).await;
+        cluster.publish_range(0, 0..10).await;
+        (0..node_count).for_each(|node| cluster.crash_node(node));
+        cluster.ports = (0..node_count).map(|node| (node, 2)).collect();
+        cluster.start_nodes(0..node_count).await;
+        cluster.assert_no_node_serves().await;
+        cluster.mark_for_restore(&[]).await;
+        cluster.start_nodes(0..node_count).await;
+        cluster.wait_until_settled().await;
+        cluster.assert_published(0..10).await;
+        assert!(
+            cluster.get_control(0).get_voters().into_iter().eq((0..node_count).map(|n| (n, 0)))
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn any_subset_of_a_rolling_backup_is_restored() {
+    for (subset, is_absent) in (1u32..32).flat_map(|subset| [(subset, false), (subset, true)]) {
+        let mut cluster = roll_back_to_rolling_backups(5, subset.into()).await;
+        let (copied, missing): (Vec<_>, Vec<_>) = (0..5).partition(|node| subset >> node & 1 == 1);
+        missing.iter().for_each(|node| cluster.disks[node].wipe());
+        cluster.mark_for_restore(if is_absent { &missing } else { &[] }).await;
+        cluster.start_nodes(copied.clone()).await;
+        if is_absent {
+            cluster.wait_until_settled().await;
+        }
+        cluster.start_nodes(missing).await;
+        cluster.wait_until_settled().await;
+        cluster.assert_published(0..u64::from(*copied.last().unwrap()) + 1).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_copy_joins_as_a_new_disk_without_its_newer_entries() {
+    let mut cluster = roll_back_to_rolling_backups(5, 0).await;
+    cluster.mark_for_restore(&[4]).await;
+    cluster.start_nodes(0..5).await;
+    cluster.wait_until_settled().await;
+    cluster.assert_published(0..4).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_survives_power_losses_at_any_time() {
+    for seed in 0..60 {
+        let mut cluster = roll_back_to_rolling_backups(3, seed).await;
+        cluster.mark_for_restore(&[]).await;
+        cluster.start_nodes(0..3).await;
+        for nodes in [seed as u32 % 3..3, 0..3] {
+            sleep(Duration::from_millis(seed)).await;
+            nodes.clone().for_each(|node| cluster.crash_node(node));
+            cluster.start_nodes(nodes).await;
+        }
+        cluster.wait_until_settled().await;
+        cluster.assert_published(0..3).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_with_a_lost_table_or_a_damaged_log_is_not_the_source() {
+    let tuning = Tuning { checkpoint_interval_bytes: 8 << 10, ..Tuning::default() };
+    let mut cluster = Cluster::start_tuned(5, 0, tuning).await;
+    cluster.publish_range(0, 0..5000).await;
+    sleep(Duration::from_secs(1)).await;
+    cluster.mark_for_restore(&[]).await;
+    hashfold_store::remove_files(&cluster.disks[&4], "control-table").unwrap();
+    (0..200).for_each(|_| _ = cluster.disks[&3].flip_random_bit("control-log").unwrap());
+    cluster.start_nodes(0..5).await;
+    cluster.wait_until_settled().await;
+    cluster.assert_published(0..5000).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_does_not_wait_for_a_removed_member() {
+    let mut cluster = Cluster::start(6).await;
+    cluster.crash_node(5);
+    cluster.propose(0, Command::Remove { node: 5 }).await.unwrap();
+    cluster.propose(0, Command::MarkDrained { node: 5 }).await.unwrap();
+    wait_until("node 5 is removed", || cluster.get_view(0).members().len() == 5).await;
+    cluster.founder_count = 5;
+    cluster.mark_for_restore(&[]).await;
+    cluster.start_nodes(0..5).await;
+    cluster.wait_until_settled().await;
+    cluster.start_node(5).await;
+    wait_until("node 5 is refused", || cluster.get_control(5).is_removed()).await;
+}
+
+/// The simulated network gives both clusters the same addresses, so only the ID separates them.
+#[tokio::test(start_paused = true)]
+async fn a_restored_minority_and_the_original_majority_ignore_each_other() {
+    let mut cluster = Cluster::start(5).await;
+    cluster.publish_range(0, 0..10).await;
+    sleep(Duration::from_secs(1)).await;
+    (0..5).for_each(|node| cluster.crash_node(node));
+    let original_disks =
+        Vec::from_iter((0..3).map(|node| cluster.disks.remove_entry(&node).unwrap()));
+    cluster.mark_for_restore(&[0, 1, 2]).await;
+    cluster.disks.extend(original_disks);
+    cluster.start_nodes(0..5).await;
+    cluster.wait_until_ready().await;
+    cluster.publish_range(0, 10..11).await;
+    cluster.publish_range(4, 10..1000).await;
+    cluster.restart_all_nodes().await;
+    sleep(Duration::from_secs(30)).await;
+    let restored_processes = cluster.processes.split_off(&3);
+    cluster.assert_published(0..11).await;
+    assert!(cluster.get_control(0).get_voters().into_iter().eq((0..5).map(|node| (node, 0))));
+    (0..3).for_each(|node| cluster.crash_node(node));
+    cluster.processes = restored_processes;
+    cluster.assert_published(0..1000).await;
+}

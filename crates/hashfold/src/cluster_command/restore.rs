@@ -1,0 +1,174 @@
+//! `hashfold cluster restore`: marks the data directories of stopped nodes, which then found a new
+//! cluster when they start.
+
+use super::launch::{has_store, lock_directory};
+use super::process::find_process;
+use anyhow::{Context, Result, ensure};
+use hashfold_client::{ClusterDirectory, write_private_file};
+use hashfold_control::{CopySummary, DirectoryCopy};
+use hashfold_model::NodeIndex;
+use hashfold_store::RealDisk;
+use hashfold_transport::Tasks;
+use std::collections::BTreeSet;
+use std::os::unix::ffi::OsStringExt;
+use std::path::Path;
+use std::sync::Arc;
+
+/// Holds the path at which a local cluster last started.
+const ORIGIN_FILE: &str = "origin";
+
+/// `None` if `data_directory` has no usable control log. Fails while a node uses it.
+fn open_copy(data_directory: &Path) -> Result<Option<DirectoryCopy>> {
+    let open = || {
+        let disk = RealDisk::open(data_directory.join("store"))?;
+        anyhow::Ok(DirectoryCopy::open(Arc::new(disk), &Tasks::new())?)
+    };
+    open().with_context(|| format!("cannot open {}", data_directory.display()))
+}
+
+fn open_local_copies(directory: &ClusterDirectory) -> impl Iterator<Item = Result<DirectoryCopy>> {
+    let open_node = |index| {
+        let path = directory.get_data_directory(index);
+        let Some(copy) = open_copy(&path)? else { return Ok(None) };
+        let (path, found) = (path.display(), copy.summary.index);
+        ensure!(found == index, "data directory {path} belongs to node {found}, not {index}");
+        Ok(Some(copy))
+    };
+    let nodes = directory.nodes.iter().filter(|node| has_store(directory, node.index));
+    nodes.filter_map(move |node| open_node(node.index).transpose())
+}
+
+pub fn is_running(directory: &ClusterDirectory) -> bool {
+    directory.nodes.iter().any(|node| find_process(directory, node.index).is_some())
+}
+
+/// Two of `copies` with different cluster IDs.
+fn find_unrelated_nodes(copies: &[DirectoryCopy]) -> Option<[NodeIndex; 2]> {
+    let first = &copies.first()?.summary;
+    let other = copies.iter().find(|copy| copy.summary.cluster_id != first.cluster_id)?;
+    Some([first.index, other.summary.index])
+}
+
+/// The members in the newest of `copies` that `cluster up` does not start.
+fn list_unlisted_members(directory: &ClusterDirectory, copies: &[DirectoryCopy]) -> Vec<NodeIndex> {
+    let newest = copies.iter().max_by_key(|copy| copy.summary.commit_index);
+    let members = newest.into_iter().flat_map(|copy| copy.members.iter().copied());
+    members.filter(|index| directory.nodes.iter().all(|node| node.index != *index)).collect()
+}
+
+async fn mark_copies(
+    copies: impl IntoIterator<Item = &DirectoryCopy>,
+    absent_nodes: &BTreeSet<NodeIndex>,
+) -> Result<()> {
+    for copy in copies {
+        copy.mark_for_restore(rand::random(), absent_nodes.clone()).await?;
+    }
+    Ok(())
+}
+
+pub async fn mark_data_directory(path: &Path, absent_nodes: BTreeSet<NodeIndex>) -> Result<()> {
+    let copy = if path.join("store").exists() { open_copy(path)? } else { None };
+    let copy = copy.with_context(|| {
+        format!(
+            "{} has no intact control log; a node without one needs no mark, and joins the restored \
+             cluster as a new disk",
+            path.display()
+        )
+    })?;
+    let (index, member_count) = (copy.summary.index, copy.members.len());
+    ensure!(!absent_nodes.contains(&index), "--without lists node {index}, whose copy this is");
+    mark_copies(&[copy], &absent_nodes).await?;
+    eprintln!(
+        "Marked the copy of node {index}, from a cluster of {member_count} nodes. Mark the other \
+         copies, and start all nodes."
+    );
+    Ok(())
+}
+
+pub async fn mark_local_cluster(path: &Path, absent_nodes: BTreeSet<NodeIndex>) -> Result<()> {
+    let directory = ClusterDirectory::open(path)?;
+    let _lock = lock_directory(path)?;
+    ensure!(!is_running(&directory), "some nodes are running; first run `hashfold cluster down`");
+    let mut copies = open_local_copies(&directory).collect::<Result<Vec<_>>>()?;
+    let late_copies =
+        Vec::from_iter(copies.extract_if(.., |copy| absent_nodes.contains(&copy.summary.index)));
+    ensure!(!copies.is_empty(), "no data directory in {} has a control log", path.display());
+    if let Some([first, second]) = find_unrelated_nodes(&copies) {
+        anyhow::bail!("the copies of nodes {first} and {second} are from different clusters");
+    }
+    let mut unlisted = list_unlisted_members(&directory, &copies);
+    unlisted.retain(|index| !absent_nodes.contains(index));
+    ensure!(
+        unlisted.is_empty(),
+        "members {unlisted:?} of the backup are not in {}; restore that file too, or pass --without",
+        ClusterDirectory::MANIFEST
+    );
+    copies.extend(late_copies);
+    mark_copies(&copies, &absent_nodes).await?;
+    save_origin(path)?;
+    eprintln!("Marked {} copies. `hashfold cluster up` starts the restored cluster.", copies.len());
+    Ok(())
+}
+
+fn encode_origin(path: &Path) -> Result<Vec<u8>> {
+    Ok(path.canonicalize()?.into_os_string().into_vec())
+}
+
+fn save_origin(path: &Path) -> Result<()> {
+    Ok(write_private_file(&path.join(ORIGIN_FILE), &encode_origin(path)?)?)
+}
+
+/// Gives a stopped local cluster a new ID if it has another path, since the original may use the same
+/// ports, or if too few nodes have kept their ports to commit the moves of the others. Unless that
+/// loses nothing, it needs the operator's command.
+pub async fn separate_relocated_cluster(path: &Path, directory: &ClusterDirectory) -> Result<()> {
+    if is_running(directory) {
+        return Ok(());
+    }
+    let (origin, saved_origin) = (encode_origin(path)?, std::fs::read(path.join(ORIGIN_FILE)).ok());
+    let has_new_path = saved_origin.as_ref().is_some_and(|saved| *saved != origin);
+    // A node reports its own error when it starts.
+    let copies = Vec::from_iter(open_local_copies(directory).flatten());
+    let addresses = BTreeSet::from_iter(
+        directory.nodes.iter().map(|node| (node.index, format!("127.0.0.1:{}", node.peer_port))),
+    );
+    let summaries = Vec::from_iter(copies.iter().map(|copy| &copy.summary));
+    let has_address =
+        |copy: &&&CopySummary| addresses.contains(&(copy.index, copy.address.clone()));
+    let unmoved_count = summaries.iter().filter(has_address).count();
+    let is_majority = |count: usize| 2 * count > directory.nodes.len();
+    let outdated_nodes = CopySummary::list_outdated_nodes(&summaries);
+    let has_all_members = list_unlisted_members(directory, &copies).is_empty();
+    let cannot_move = unmoved_count < copies.len() && !is_majority(unmoved_count);
+    if let Some((cluster_id, absent_nodes)) =
+        copies.iter().find_map(|copy| Some((copy.summary.cluster_id, copy.absent_nodes.as_ref()?)))
+    {
+        // A restore is in progress, and its command may have been interrupted.
+        let is_unmarked = |copy: &&DirectoryCopy| {
+            copy.summary.cluster_id == cluster_id && copy.absent_nodes.is_none()
+        };
+        mark_copies(copies.iter().filter(is_unmarked), absent_nodes).await?;
+    } else if cannot_move || has_new_path && !copies.is_empty() {
+        ensure!(
+            is_majority(copies.len())
+                && find_unrelated_nodes(&copies).is_none()
+                && outdated_nodes.is_empty()
+                && has_all_members,
+            "the cluster in {} has a new path or new ports, and some data directories are missing or \
+             out of date; to continue without their data, run `hashfold cluster restore`",
+            path.display()
+        );
+        eprintln!("The cluster has a new path or new ports, so it gets a new ID.");
+        mark_copies(&copies, &BTreeSet::new()).await?;
+    } else if has_all_members && !outdated_nodes.is_empty() {
+        ensure!(
+            is_majority(copies.len() - outdated_nodes.len()),
+            "the data directories of nodes {outdated_nodes:?} are old copies, and the others are no \
+             majority; to continue from the copies, run `hashfold cluster restore`"
+        );
+    }
+    if saved_origin != Some(origin) {
+        save_origin(path)?;
+    }
+    Ok(())
+}
