@@ -14,8 +14,6 @@ The independent tests saw these once, or found them by reading. Each needs a scr
   other's chunks. [The lock](../bugs/failed-rewrite-deletes-committed-chunks.md) does not cover writers on different machines, a store
   and its group named by different URLs, or a new variable with `mode="a"`.
 - `SIGKILL` after a rewrite's commit can leave a removed variable's chunks in a bucket, which a later template of that name adopts.
-- In a user's function, these are unchecked at 32 bits: NumPy functions that SciPy's modules imported by name, `divmod(-2**31, -1)`,
-  nested structured fields, and an index beyond 32 bits in `take` without `mode`.
 - A write does not check the casts of Dask variables, or of `_Unsigned` values with a fill value. Nor does it check whether a `region`
   or a parent group relabels stored variables. A user's own `xarray.concat` may round coordinates.
 - Zarr writes with `mode="r+"`, `region`, or deferred or distributed Dask variables keep the stored units without a check.

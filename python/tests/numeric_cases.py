@@ -5,9 +5,18 @@ from collections.abc import Callable
 from typing import Any
 
 import numpy as np
+import pandas as pd
+import scipy.ndimage
+import scipy.optimize
+import scipy.signal
+import scipy.sparse
+import scipy.spatial
+import scipy.special
 import scipy.stats
 import xarray as xr
 from numpy import dot
+from numpy import int32 as narrow_integer
+from sklearn.utils.random import sample_without_replacement
 
 COUNT = 3000
 TIMES = xr.date_range("2000-01-01", periods=COUNT, unit="ns").values
@@ -72,6 +81,23 @@ def write_large_value(values: Any, write: Callable[[Any, Any], Any]) -> Any:
     result = np.zeros(2, int)
     write(result, (values * 1e12).astype(int)[:2])
     return result.max()
+
+
+def scale_in_place(indexes: Any) -> Any:
+    indexes *= 10**9
+    indexes[0] = 2**40
+    return indexes.sum()
+
+
+def insert_columns(values: Any) -> Any:
+    frame = pd.DataFrame({"a": values})
+    frame["b"] = values.astype(int)
+    frame.insert(1, "c", values > 1)
+    return pd.concat([frame, frame]).sum().sum()
+
+
+def sum_item_sizes(*values: Any) -> int:
+    return sum(np.asarray(item).itemsize for item in values)
 
 
 # Each function gets `COUNT` floats, of which the first is 0.
@@ -174,8 +200,6 @@ FUNCTIONS: dict[str, Callable[[Any], Any]] = {
     "clipped index": lambda x: x.take(np.array([2**32 + 1], "i8"), mode="clip")[0],
     "fields that fit": lambda x: np.array([(1e12, 7)], "f8,i8").astype("f8,int")["f1"][0],
     "diff in pandas": lambda x: xr.DataArray([-(2 * 10**9), 2 * 10**9]).to_series().diff()[1],
-}
-FAILING_FUNCTIONS: dict[str, Callable[[Any], Any]] = {
     "in place": multiply_in_place,
     "assignment": assign_times,
     "fill value": lambda x: np.full(2, x[1] * 1e12, int)[0],
@@ -204,10 +228,58 @@ FAILING_FUNCTIONS: dict[str, Callable[[Any], Any]] = {
     "divmod with dtype": lambda x: np.divmod((x * 1e12).astype("i8"), 1, dtype=int)[0].max(),
     "take": lambda x: write_large_value(x, lambda a, v: np.take(v, [0, 1], out=a)),
     "compress": lambda x: write_large_value(x, lambda a, v: v.compress([1, 1], 0, a)),
-    "choose": lambda x: write_large_value(x, lambda a, v: np.choose([0, 0], [v], out=a)),
-    "concatenate": lambda x: write_large_value(x, lambda a, v: np.concatenate([v], out=a)),
-    "lcm.reduce": lambda x: np.lcm.reduce(np.arange(1, 30), out=np.zeros((), int)),
-    "signature": lambda x: np.divmod((x * 1e12).astype("i8"), 1, signature="ll->ll")[0].max(),
+    "choose with output": lambda x: write_large_value(
+        x, lambda a, v: np.choose([0, 0], [v], out=a)
+    ),
+    "concatenate with output": lambda x: write_large_value(
+        x, lambda a, v: np.concatenate([v], out=a)
+    ),
+    "lcm.reduce with output": lambda x: np.lcm.reduce(np.arange(1, 30), out=np.zeros((), int)),
     "field": lambda x: (x * 1e12).astype([("count", int)])["count"].max(),
     "deliberate int32": lambda x: (np.arange(len(x), dtype="int32") ** 3).max(),
+    "view": lambda x: TIMES.view(int).mean(),
+    "limits": lambda x: sum(np.iinfo(item).max / 4 for item in (int, np.intp, np.long, np.uintp)),
+    "index type by name": lambda x: (x * 1e12).astype("intp").max() + TIMES.view("l")[1] // 10**6,
+    "divmod": lambda x: divmod(np.full(1, -(2**31)), -1)[0][0],
+    "nested field": lambda x: (x * 1e12).astype([("a", [("b", int)])])["a"]["b"].max(),
+    "Python integers": lambda x: np.square(10**6) + np.power(10, 12) + np.negative(-(2**31)),
+    "booleans": lambda x: ((x > 1) * 10**9 * 7).max() + np.where(x > 1, 10**10, 0).sum(),
+    "created types": lambda x: sum_item_sizes(
+        *(1, [1], range(2), np.indices([2]), np.tri(2, dtype=int), np.random.randint(2, size=2)),
+        *(x.argsort(), x.argmax(), np.where(x)[0], np.digitize(x, [1]), np.count_nonzero(x)),
+        *(np.unique_counts(x).counts, pd.Series(x).argsort(), xr.DataArray(x).argmax("dim_0")),
+    ),
+    "int32 stays": lambda x: sum_item_sizes(x.astype("i4") * 2, np.int32(2) ** 2, np.uint32(2) * 2),
+    "captured int32": lambda x: (np.arange(len(x), dtype=narrow_integer) ** 3).max(),
+    "int32 work array": lambda x: scipy.optimize.minimize(np.square, [3.0], bounds=[(1, 5)]).fun,
+    "downcast": lambda x: pd.to_numeric([2**40], downcast="integer")[0],
+    "crosstab": lambda x: pd.crosstab(x // 2, np.sort(x > 1), margins=True).max().sum(),
+    "sorted groups": lambda x: pd.Series(x).groupby([np.sort(x) // 2] * 2).count().max(),
+    "inserted columns": insert_columns,
+    "sample": lambda x: sample_without_replacement(10**4, 5, random_state=0).sum(),
+    "index in place": lambda x: scale_in_place(x.argsort()),
+    "peaks in place": lambda x: scale_in_place(scipy.signal.find_peaks(x)[0]),
+    "peak widths": lambda x: scipy.signal.peak_widths(x, scipy.signal.find_peaks(x)[0])[0].sum(),
+    "index attribute": lambda x: (scipy.stats.binned_statistic(x, x).binnumber * 10**9).sum(),
+    "neighbors": lambda x: scipy.spatial.KDTree(x[:, None]).query([[2.0]])[1][0] ** 5,
+    "bincount": lambda x: (np.bincount(x.astype(int)) ** 5).sum(),
+    "raveled index": lambda x: np.ravel_multi_index(np.unravel_index([7], (3, 4)), (4, 5))[0],
+    "partition": lambda x: np.partition(x, np.array([5, 9]))[9],
+    "integer order": lambda x: scipy.special.eval_hermite(np.arange(9), 0.5).sum(),
+    "scalar order": lambda x: scipy.special.eval_hermite(3, 0.5),
+    "ties": lambda x: scipy.stats.kendalltau(x > 1, x[::-1] > 1).pvalue,
+    "rank sum": lambda x: scipy.stats.mannwhitneyu(x // 3, x[::-1] // 3.1).pvalue,
+    "sparse product": lambda x: (scipy.sparse.csr_array([[1] * 4]) @ np.full(4, 10**9))[0],
+    "convolve2d": lambda x: scipy.signal.convolve2d(np.full((1, 3), 10**9), [[1] * 3]).max(),
+    "ndimage": lambda x: scipy.ndimage.convolve1d(np.full(3, 1e9).astype(int), [1] * 3).max(),
+    "groups": lambda x: pd.Series(np.arange(len(x)) * 10**6).groupby([x // 2, x > 1]).sum().max(),
+}
+FAILING_FUNCTIONS: dict[str, Callable[[Any], Any]] = {
+    "signature": lambda x: np.divmod((x * 1e12).astype("i8"), 1, signature="ll->ll")[0].max(),
+    "take": lambda x: x.take(np.array([2**32 + 1]))[0],
+    "subscript": lambda x: x[np.array([2**32 + 1])][0],
+    "unsigned subscript": lambda x: x[np.array([2**32 + 1], "u8")][0],
+    "put": lambda x: np.put(x, np.array([2**32 + 1]), 0),
+    "at": lambda x: np.add.at(x, np.array([2**32 + 1]), 1),
+    "repeat": lambda x: np.repeat(x[:1], np.array([2**32 + 1])).size,
 }

@@ -8,7 +8,6 @@ import numpy as np
 import pandas as pd
 import pytest
 import xarray as xr
-from hashfold.arrays import kernels
 
 pytestmark = [pytest.mark.usefixtures("cluster"), pytest.mark.filterwarnings("ignore:Consolidated")]
 
@@ -274,22 +273,3 @@ def test_variable_of_one_member_is_missing_for_the_others(
     combined = open_parts(tmp_path, *parts, concat_dim="member").compute()
     np.testing.assert_array_equal(combined.bias, np.roll([0.5, np.nan], owner))
     np.testing.assert_array_equal(combined.height, np.roll([2, np.nan], owner))
-
-
-def test_pinned_kernels_combine_by_the_rules_of_their_release(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    monkeypatch.setattr(kernels, "_pinned_hash", kernels.FIRST_KERNELS_HASH)
-    parts = create_part([0], gain=1.0), create_part([1], gain=3.0)
-    parts[0].tas.attrs["units"], parts[1].tas.attrs["units"] = "m s-1", "K"
-    assert open_parts(tmp_path, *parts).gain.dims == ()
-
-    monkeypatch.setattr(kernels, "_pinned_hash", kernels.FOURTH_KERNELS_HASH)
-    parts[1].tas.attrs["units"] = "ms-1"
-    assert open_parts(tmp_path, *parts).gain.dims == ("time",)
-    shifted = parts[1].assign_coords(lat=[30.0, 40.0])
-    combined = open_parts(tmp_path, parts[0], shifted, join="override", concat_dim="time")
-    assert combined.lat.values.tolist() == [-10, 10]
-    part = xr.Dataset({"emissions": ("year", [10.0, 20.0])}, {"year": [2000, 2001]})
-    assert open_parts(tmp_path, part, part, concat_dim="year").sizes["year"] == 4
-    assert open_parts(tmp_path, part.assign_coords(height=2), part, concat_dim="run").height == 2

@@ -4,7 +4,6 @@ The tests of Python functions install the runtime in `XDG_DATA_HOME` if it is ab
 """
 
 import functools
-import json
 import os
 import subprocess
 import sys
@@ -17,11 +16,8 @@ import numpy as np
 import pytest
 import scipy.signal
 import xarray as xr
-from hashfold import _native
-from hashfold.arrays import kernels, rechunking
+from hashfold.arrays import rechunking
 from hashfold.arrays.array import LazyArray
-from hashfold.arrays.calls import CallResult
-from hashfold.arrays.planner import iterate_expressions
 from numeric_cases import COUNT, FAILING_FUNCTIONS, FUNCTIONS
 from scipy.stats import linregress
 from support import REPOSITORY, count_executions, create_dataset, write_and_open
@@ -139,27 +135,6 @@ def test_function_gives_its_local_result(arrays: Arrays, name: str) -> None:
     assert isinstance(result.data, LazyArray)
     assert result.dtype == expected.dtype
     xr.testing.assert_allclose(result.compute(), expected, rtol=1e-6, atol=1e-9)
-
-
-def hash_scripts(array: xr.DataArray) -> dict[str, list[str]]:
-    hashes = {}
-    for name, operation in OPERATIONS.items():
-        expressions = iterate_expressions([operation(array).data.expression])
-        procedures: Any = [
-            item.call.procedure for item in expressions if isinstance(item, CallResult)
-        ]
-        hashes[name] = sorted(_native.hash_blob(item._script) for item in procedures)
-    return hashes
-
-
-def test_pinned_kernels_keep_the_scripts_of_their_release(
-    arrays: Arrays, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    """The fixture is from the package of commit 437c4ec. Never regenerate it with a later one."""
-    expected = json.loads((Path(__file__).parent / "fixtures/scripts-4.json").read_text())
-    assert hash_scripts(arrays[0]) != expected
-    monkeypatch.setattr(kernels, "_pinned_hash", kernels.FOURTH_KERNELS_HASH)
-    assert hash_scripts(arrays[0]) == expected
 
 
 @needs_runtime
@@ -384,24 +359,21 @@ def test_function_has_the_value_of_64_bit_numpy(series: xr.DataArray, name: str)
 
 @pytest.mark.parametrize("name", FAILING_FUNCTIONS)
 @needs_runtime
-def test_overflow_without_a_64_bit_value_fails(series: xr.DataArray, name: str) -> None:
-    with pytest.raises(hashfold.StepFailedError, match="overflows int32"):
+def test_index_beyond_32_bits_fails(series: xr.DataArray, name: str) -> None:
+    with pytest.raises(hashfold.StepFailedError, match="exceeds the runtime's 32-bit intp"):
         apply_to_series(FAILING_FUNCTIONS[name], series)
 
 
 @needs_runtime
-def test_overflow_of_an_int32_input_fails_only_if_it_reaches_the_result(
-    series: xr.DataArray,
-) -> None:
+def test_int32_input_wraps_as_in_numpy(series: xr.DataArray) -> None:
     counts = (series * 1000).astype("int32")
     assert apply_to_series(lambda x: np.where(x < 0, x**4, 1).sum(), counts) == COUNT
-    with pytest.raises(hashfold.StepFailedError, match="overflows int32"):
-        apply_to_series(lambda x: (x**4).max(), counts)
+    assert apply_to_series(lambda x: (x**4).max(), counts) == (counts.to_numpy() ** 4).max()
 
 
 @needs_runtime
 @pytest.mark.parametrize("vectorize", [False, True])
-def test_widened_result_does_not_fit_a_declared_int32(
+def test_default_integer_does_not_fit_a_declared_int32(
     series: xr.DataArray, vectorize: bool
 ) -> None:
     options: Any = {"output_dtypes": ["int32"], "vectorize": vectorize}

@@ -1,8 +1,8 @@
-"""Pinned kernels reproduce the computation hashes and bytes of their release.
+"""Results keep the bytes of earlier releases unless a correction changed them.
 
 `fixtures/kernels-1.json` holds what `describe_results` returned with the package of commit e766293,
-whose module is `fixtures/kernels-1.wasm`. `fixtures/kernels-4.json` is from commit 437c4ec. Never
-regenerate any of them with a later package.
+whose module is `fixtures/kernels-1.wasm`. `fixtures/kernels-4.json` is from commit 437c4ec, and
+`fixtures/kernels-5.json` from c489607. Never regenerate any of them with a later package.
 """
 
 import json
@@ -91,42 +91,27 @@ def describe_results(
     return hashes
 
 
-def test_first_kernels_reproduce_their_release(
-    cluster: hashfold.Client, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+def test_results_differ_from_earlier_releases_only_by_corrections(
+    cluster: hashfold.Client, tmp_path: Path
 ) -> None:
-    monkeypatch.setattr(kernels, "_pinned_hash", hashfold.KERNELS_HASH)
-    expected = json.loads((FIXTURE_DIRECTORY / "kernels-1.json").read_text())
-    current = describe_results(cluster, tmp_path)
-    corrected_names = {name for name in expected if current[name][0] != expected[name][0]}
+    first, fourth, fifth = (
+        json.loads((FIXTURE_DIRECTORY / f"kernels-{number}.json").read_text()) for number in "145"
+    )
+    hashfold.pin_kernels(hashfold.KERNELS_HASH)
+    current = describe_results(cluster, tmp_path, RESULTS | LATER_RESULTS)
+    corrected_names = {name for name in first if current[name][0] != first[name][0]}
     assert corrected_names >= {"angles", "median", "trend", "valid range", "variance"}
     assert not corrected_names & {"anomaly", "deviation", "packed", "rolling", "unsigned"}
-
-    [first_hash] = cluster.put_paths(FIXTURE_DIRECTORY / "kernels-1.wasm")
-    hashfold.pin_kernels(first_hash)
-    assert describe_results(cluster, tmp_path) == expected
+    assert {name for name in fourth if current[name][0] != fourth[name][0]} == {*LATER_RESULTS}
+    assert current == fifth
 
 
-def test_first_kernels_keep_their_squares_and_missing_labels(
-    cluster: hashfold.Client, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    [first_hash] = cluster.put_paths(FIXTURE_DIRECTORY / "kernels-1.wasm")
-    monkeypatch.setattr(kernels, "_pinned_hash", first_hash)
-    write_file(tmp_path / "0.nc", 0)
-    counts = hashfold.open_dataset(tmp_path / "0.nc").counts
-    assert np.square(counts > 3).dtype == bool
-    for labels in ([0, np.nan, 2], [np.nan, 1, 2]):
-        assert np.isnan(hashfold.fit_trend(counts.assign_coords(x=labels), "x").slope.values).all()
-
-
-def test_fourth_kernels_reproduce_their_release(
-    cluster: hashfold.Client, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    monkeypatch.setattr(kernels, "_pinned_hash", hashfold.KERNELS_HASH)
-    expected = json.loads((FIXTURE_DIRECTORY / "kernels-4.json").read_text())
-    current = describe_results(cluster, tmp_path, RESULTS | LATER_RESULTS)
-    assert {name for name in expected if current[name][0] != expected[name][0]} == {*LATER_RESULTS}
-
-    (tmp_path / "kernels.wasm").write_bytes(_native.KERNELS.removesuffix(b"\0\12\10revision5"))
-    assert cluster.put_paths(tmp_path / "kernels.wasm") == [kernels.FOURTH_KERNELS_HASH]
-    hashfold.pin_kernels(kernels.FOURTH_KERNELS_HASH)
-    assert describe_results(cluster, tmp_path, RESULTS | LATER_RESULTS) == expected
+def test_pinning_earlier_kernels_names_their_package() -> None:
+    modules = {
+        "e766293": (FIXTURE_DIRECTORY / "kernels-1.wasm").read_bytes(),
+        "437c4ec": _native.KERNELS.removesuffix(b"\0\12\10revision5"),
+    }
+    for commit, module in modules.items():
+        with pytest.raises(hashfold.UnsupportedOperationError, match=f"pip install .*@{commit}"):
+            hashfold.pin_kernels(_native.hash_blob(module).upper())
+    assert kernels.get_pinned_hash() == hashfold.KERNELS_HASH

@@ -17,7 +17,7 @@ import pytest
 import xarray as xr
 from fsspec.implementations.memory import MemoryFileSystem
 from hashfold import _native
-from hashfold.arrays import kernels, listing, versions, zarr_store
+from hashfold.arrays import listing, versions, zarr_store
 from hashfold.arrays.storage import StoredFile
 from hashfold.cluster import find_executable
 
@@ -240,28 +240,12 @@ def test_recursive_pattern_matches_each_directory_once(tmp_path: Path) -> None:
     assert dataset.time.values.tolist() == [0, 1]
 
 
-def test_recursive_pattern_matches_a_linked_store_once(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
+def test_recursive_pattern_matches_a_linked_store_once(tmp_path: Path) -> None:
     for time, name in enumerate(["v1.zarr", "v2.zarr"]):
         xr.Dataset({"tas": ("time", [1.0])}, {"time": [time]}).to_zarr(tmp_path / name)
     (tmp_path / "latest.zarr").symlink_to("v2.zarr")
     pattern = tmp_path / "**/*.zarr"
     assert hashfold.open_dataset(pattern, concat_dim="time").time.values.tolist() == [0, 1]
-    monkeypatch.setattr(kernels, "_pinned_hash", kernels.FOURTH_KERNELS_HASH)
-    assert len(listing.expand_paths(pattern, None)) == 3
-
-
-def test_pinned_kernels_keep_the_matches_of_their_release(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    for time, name in enumerate(["data/A-B", "data/A", "data/.C", "disk"]):
-        write_step(tmp_path / name / "tas.nc", time)
-    hash = hashfold.store_dataset(tmp_path / "data/*/tas.nc")
-    (tmp_path / "data/D").symlink_to("../disk")
-    monkeypatch.setattr(kernels, "_pinned_hash", kernels.FOURTH_KERNELS_HASH)
-    for paths, expected in ((hash, [1, 0]), (f"{tmp_path}/data/*/tas.nc", [2, 0, 1])):
-        assert hashfold.open_dataset(paths, concat_dim="time").time.values.tolist() == expected
 
 
 def test_stored_dataset_has_the_paths_and_order_of_its_pattern(tmp_path: Path) -> None:

@@ -19,7 +19,6 @@ from hashfold.arrays.array import (
 )
 from hashfold.arrays.expressions import Elementwise
 from hashfold.arrays.functions import FLOAT64
-from hashfold.arrays.kernels import is_first_revision
 from hashfold.arrays.reductions import reduce_axes
 from hashfold.errors import InvalidInputError
 
@@ -77,11 +76,9 @@ def fit_line(offsets: NDArray[np.float64], values: Any) -> tuple[Any, Any]:
     """The least-squares slope and the value at offset 0, along axis 0, skipping NaN."""
     offsets = offsets.reshape(-1, *[1] * (values.ndim - 1))
     is_valid = ~np.isnan(values)
-    if np.isnan(offsets).any() and not is_first_revision():
+    if np.isnan(offsets).any():
         is_valid = is_valid & ~np.isnan(offsets)
     x, y = np.where(is_valid, offsets, 0.0), np.where(is_valid, values.astype(np.float64), 0.0)
-    if is_first_revision():
-        return fit_by_rounded_sums(is_valid, x, y)
     if isinstance(values, LazyArray):
         return fit_by_exact_sums(is_valid, x, y)
     x_mean, y_mean = (term.sum(axis=0) / is_valid.sum(axis=0) for term in (x, y))
@@ -92,8 +89,8 @@ def fit_line(offsets: NDArray[np.float64], values: Any) -> tuple[Any, Any]:
 
 def compute_offsets(coordinate: NDArray[Any]) -> tuple[NDArray[np.float64], int]:
     """Returns the distances from the first label, and how many of their units a slope is per."""
-    labels = coordinate if is_first_revision() else coordinate[~pd.isnull(coordinate)]
-    if coordinate.dtype.kind in "iu" and not is_first_revision():
+    labels = coordinate[~pd.isnull(coordinate)]
+    if coordinate.dtype.kind in "iu":
         coordinate, labels = coordinate.astype(object), labels.astype(object)
     elif coordinate.dtype.kind in "biuf":
         coordinate, labels = coordinate.astype(np.float64), labels.astype(np.float64)
@@ -102,8 +99,6 @@ def compute_offsets(coordinate: NDArray[Any]) -> tuple[NDArray[np.float64], int]
         offsets = offsets.astype("timedelta64[us]")
     if offsets.dtype.kind != "m":
         return offsets.astype(np.float64), 1
-    if is_first_revision():
-        return offsets / np.timedelta64(1, "D"), 1
     # Unlike fractions of a day, whole microseconds are exact.
     return offsets / np.timedelta64(1, "us"), MICROSECONDS_PER_DAY
 
@@ -124,7 +119,7 @@ def fit_trend(array: xr.DataArray, dim: Hashable) -> xr.Dataset:
 
 @register_function(np.linalg.lstsq)
 def solve_least_squares(matrix: Any, values: Any, rcond: Any = None) -> tuple[Any, Any, int, None]:
-    """What `polyfit(deg=1)` calls while earlier kernels are pinned."""
+    """`matrix` must have the two columns of a straight line."""
     if not isinstance(matrix, np.ndarray) or matrix.shape[1] != 2 or np.ptp(matrix[:, 1]) != 0:
         refuse_operation("A fit other than an unweighted straight line")
     slope, first_value = fit_line(matrix[:, 0] - matrix[0, 0], values)

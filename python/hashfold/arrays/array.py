@@ -13,7 +13,6 @@ from xarray.core import dtypes
 from hashfold.arrays import views
 from hashfold.arrays.exported_values import BufferOwner, ExportedValues
 from hashfold.arrays.expressions import Constant, Elementwise, Expression
-from hashfold.arrays.kernels import has_fifth_revision_rules, is_first_revision
 from hashfold.arrays.planner import Plan
 from hashfold.arrays.results import copy_computation
 from hashfold.client import Client, get_default_client
@@ -62,7 +61,7 @@ def is_explicit_conversion(function_name: str | None = None) -> bool:
 
 
 def is_masked_array(value: Any) -> bool:
-    return isinstance(value, np.ma.MaskedArray) and has_fifth_revision_rules()
+    return isinstance(value, np.ma.MaskedArray)
 
 
 def promote_for_nan(dtype: np.dtype[Any]) -> np.dtype[Any]:
@@ -210,7 +209,7 @@ class LazyArray(NDArrayOperatorsMixin):
 
     def __pow__(self, exponent: Any) -> Any:
         """NumPy's operator squares booleans to another dtype than `numpy.power` does."""
-        is_square = type(exponent) is int and exponent == 2 and not is_first_revision()
+        is_square = type(exponent) is int and exponent == 2
         return np.square(self) if is_square else super().__pow__(exponent)
 
     __iadd__ = assign_result(np.add)
@@ -232,6 +231,10 @@ class LazyArray(NDArrayOperatorsMixin):
 
     def __setitem__(self, _key: Any, _value: Any) -> None:
         refuse_operation("Assignment to elements", "Use .where() instead. ")
+
+    @property
+    def itemsize(self) -> int:
+        return self.dtype.itemsize
 
     def astype(self, dtype: DTypeLike, *, casting: Any = "unsafe", **_layout: Any) -> "LazyArray":
         dtype = np.dtype(dtype)

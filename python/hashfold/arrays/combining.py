@@ -17,10 +17,8 @@ import pandas as pd
 import xarray as xr
 from numpy.typing import NDArray
 
-from hashfold.arrays import earlier_combining
 from hashfold.arrays.comparison import Comparer
 from hashfold.arrays.conventions import MARKER_ATTRIBUTES, RANGE_ATTRIBUTES
-from hashfold.arrays.kernels import has_fifth_revision_rules
 from hashfold.errors import InvalidInputError, UnsupportedOperationError
 
 # Each with the value that its absence means, if any. Decoding removes all of them but `units`.
@@ -69,9 +67,7 @@ def normalize_attribute(value: Any) -> str:
     if not isinstance(value, str):
         values = np.ravel(value)
         return str((values.astype(float) if values.dtype.kind in "biuf" else values).tolist())
-    text = value
-    if has_fifth_revision_rules():
-        text = SEPARATED_METRE_PATTERN.sub("m|", re.sub(r"(?<![\w.])\.(?=\d)", "0.", text))
+    text = SEPARATED_METRE_PATTERN.sub("m|", re.sub(r"(?<![\w.])\.(?=\d)", "0.", value))
     text = re.sub(r"[\s_*^]|(?<!\d)\.", "", text)
     text = re.sub(r"/([A-Za-z]+)(\d?)", lambda match: f"{match[1]}-{match[2] or 1}", text)
     return next((name for alias, name in UNIT_ALIASES.items() if re.fullmatch(alias, text)), text)
@@ -89,9 +85,6 @@ def find_calendar(attributes: Mapping[Any, Any]) -> str | None:
 
 def list_interpreting_values(name: Hashable, variable: xr.Variable) -> Iterator[tuple[str, Any]]:
     """Omits the attributes whose absence is compatible with any value."""
-    if not has_fifth_revision_rules():
-        yield from earlier_combining.list_compared_values(variable)
-        return
     # A dimension coordinate has no missing values.
     is_dimension = variable.dims == (name,)
     for key, default in INTERPRETING_ATTRIBUTES.items():
@@ -234,7 +227,7 @@ def select_static_variables(parts: Sequence[Part], dim: Hashable, kept: list[Par
     """`sort_tiles` omits a part with no labels along `dim`. These are its own variables."""
     names = {name for part in kept for name in part.dataset.variables}
     selections = []
-    for part in parts if has_fifth_revision_rules() else ():
+    for part in parts:
         if part.dataset.sizes[dim] == 0:
             static = part.dataset.drop_dims([dim])
             if own_names := [name for name in static.variables if name not in names]:
@@ -275,18 +268,12 @@ def is_numbering(labels: Any, dim: Hashable) -> bool:
 
 def check_distinct_labels(parts: Sequence[Part], dim: Hashable) -> None:
     """For `concat_dim`. Files may all number their members alike, but must not repeat a time."""
-    if not has_fifth_revision_rules():
-        parts = [part for part in parts if get_index(part, dim) is not None] or parts
     check_value_types(parts, dim)
     labeled = [(part, index) for part in parts if (index := get_labels(part, dim)) is not None]
     if not labeled:
         return
     first = labeled[0][1]
-    may_repeat = (
-        is_numbering(first, dim)
-        if has_fifth_revision_rules()
-        else not earlier_combining.is_time(first, dim)
-    )
+    may_repeat = is_numbering(first, dim)
     if may_repeat and all(index.equals(first) for _, index in labeled):
         return
     owners: dict[Any, Part] = {}
@@ -366,13 +353,8 @@ class Combiner:
 
     def combine_parts(self, parts: Sequence[Part], concat_dim: Any, is_nested: bool) -> xr.Dataset:
         check_attributes(parts)
-        if self.join == "override" and has_fifth_revision_rules():
+        if self.join == "override":
             parts = list(unify_rounded_coordinates(parts))
-        elif self.join == "override":
-            parts = [
-                Part(path, earlier_combining.adopt_rounded_coordinates(dataset, parts[0].dataset))
-                for path, dataset in parts
-            ]
         if concat_dim is not None:
             return self._concatenate_parts(parts, concat_dim, is_ordered=False).dataset
         if is_nested:
@@ -404,7 +386,7 @@ class Combiner:
 
     def _is_join_exact(self) -> bool:
         """`join="override"` is exact too, once rounding is removed."""
-        return self.join == "exact" or (self.join == "override" and has_fifth_revision_rules())
+        return self.join in ("exact", "override")
 
     def _check_alignment(self, parts: Sequence[Part], excluded_dim: Hashable = None) -> None:
         for dim, pair in find_differing_dims(parts).items() if self._is_join_exact() else ():
@@ -441,7 +423,7 @@ class Combiner:
         for name, copies in variables.items():
             # With `compat="override"`, the file of a single label would be dropped.
             for dim in {dim for _, variable in copies for dim in variable.dims} & variables.keys():
-                if has_fifth_revision_rules() and (
+                if (
                     paths := {path for path, item in variables[dim] if not item.dims}
                     & dict(copies).keys()
                 ):
@@ -469,11 +451,7 @@ class Combiner:
         parts = self._align_parts(parts, [dim_name])
         is_new_dim = all(dim_name not in part.dataset.dims for part in parts)
         coordinate_names = {name for part in parts for name in part.dataset.coords}
-        has_members = (
-            has_fifth_revision_rules()
-            and is_member_dim(dim_name, is_new_dim)
-            and self.compat != "override"
-        )
+        has_members = is_member_dim(dim_name, is_new_dim) and self.compat != "override"
         stacked_names = []
         for name, copies in list_variables(parts).items():
             if name == dim_name or any(dim_name in variable.dims for _, variable in copies):

@@ -188,8 +188,8 @@ def decode_values(
     return values
 
 
-def decode_first_revision(raw: Any, encoding: Mapping[Any, Any], dtype: np.dtype[Any]) -> Any:
-    """Decodes as xarray does, to reproduce the results of the first kernels."""
+def decode_like_xarray(raw: Any, encoding: Mapping[Any, Any], dtype: np.dtype[Any]) -> Any:
+    """For a variable that is opened without masking."""
     kind = {"true": "u", "false": "i"}.get(encoding.get("_Unsigned", ""))
     if kind is not None and raw.dtype.kind in "iu":
         raw = raw.astype(f"{kind}{raw.dtype.itemsize}")

@@ -12,7 +12,6 @@ from zarr.abc.store import Store
 
 from hashfold import _native
 from hashfold.arrays import (  # noqa: F401 (they install their hooks)
-    earlier_combining,
     kernels,
     series,
     xarray_hooks,
@@ -227,10 +226,6 @@ def open_dataset(
             combined = combiner.combine_parts(parts, concat_dim, is_nested)
             return widen_encodings(combined, [part.dataset for part in parts])
 
-        if kernels.is_first_revision() and not (combining_options or is_nested):
-            datasets = [part.dataset for part in opener.open_parts(matches)]
-            unchecked = earlier_combining.combine_unchecked(datasets, concat_dim)
-            return widen_encodings(unchecked, datasets)
         files = [match.file for match in matches if match.file]
         # Other arguments have no description that a cache could compare, or depend on all files.
         is_cacheable = (

@@ -14,8 +14,9 @@ from typing import Any, Protocol
 import numpy as np
 import xarray as xr
 from numpy.typing import NDArray
+from xarray.conventions import CF_RELATED_DATA
 
-from hashfold.arrays import conventions, kernels
+from hashfold.arrays import conventions
 from hashfold.arrays.array import LazyArray, convert_to_lazy
 from hashfold.arrays.conventions import RANGE_ATTRIBUTES, Masking
 from hashfold.arrays.expressions import Source, is_supported_dtype
@@ -83,10 +84,6 @@ def contains_value(raw: xr.Variable, value: np.float64) -> bool | None:
     return None
 
 
-def is_lazy_dtype(dtype: np.dtype[Any]) -> bool:
-    return is_supported_dtype(dtype) and not (dtype == np.float16 and kernels.is_first_revision())
-
-
 def read_stored_array(stored: StoredArray) -> LazyArray:
     source = LazyArray(Source(stored))
     return source if stored.axis_order is None else source.transpose(np.argsort(stored.axis_order))
@@ -98,7 +95,7 @@ def decode_lazily(container: Container, name: str, decoded: xr.Variable, is_mask
     if not is_masked:
         if stored is None or stored.is_unallocated:
             return convert_to_lazy(decoded.values)
-        return conventions.decode_first_revision(read_stored_array(stored), decoded.encoding, dtype)
+        return conventions.decode_like_xarray(read_stored_array(stored), decoded.encoding, dtype)
     if stored is not None and stored.ambiguity:
         raise UnsupportedFormatError(stored.ambiguity)
 
@@ -183,7 +180,6 @@ def decode_dataset(container: Container, options: Mapping[str, Any]) -> xr.Datas
         name
         for name, variable in raw.variables.items()
         if name not in dropped
-        and not kernels.is_first_revision()
         and variable.dtype.kind in "biuf"
         and (masks.get(name, True) if isinstance(masks, Mapping) else masks)
     }
@@ -214,7 +210,7 @@ def decode_dataset(container: Container, options: Mapping[str, Any]) -> xr.Datas
             is_masked = name in masked_names
             if not is_masked:
                 container.check_lost_chunks(str(name))
-            if name not in dataset.coords and is_lazy_dtype(variable.dtype):
+            if name not in dataset.coords and is_supported_dtype(variable.dtype):
                 values = decode_lazily(container, str(name), variable, is_masked)
                 variable = xr.Variable(variable.dims, values, variable.attrs)
             else:
@@ -226,6 +222,9 @@ def decode_dataset(container: Container, options: Mapping[str, Any]) -> xr.Datas
         if is_masked and variable.dims != (name,):
             # On a result that is written to a file, such as an anomaly, it would mask valid values.
             variable.attrs = {k: v for k, v in variable.attrs.items() if k not in RANGE_ATTRIBUTES}
+        # With `decode_coords="all"`, xarray moves these attributes to the encoding.
+        encoding = dataset.variables[name].encoding
+        variable.encoding |= {key: encoding[key] for key in CF_RELATED_DATA if key in encoding}
         variables[name] = variable
     coordinates = {name: variables.pop(name) for name in dataset.coords}
     return xr.Dataset(variables, coordinates, dataset.attrs)

@@ -18,7 +18,6 @@ from hashfold.arrays.array import (
     register_function,
 )
 from hashfold.arrays.expressions import Elementwise, Expression
-from hashfold.arrays.kernels import has_ordered_reducers, is_first_revision
 from hashfold.arrays.rechunking import align_operands
 from hashfold.errors import UnsupportedOperationError
 
@@ -30,8 +29,8 @@ EXACT_OPERATORS = """ceil equal floor fmax fmin greater greater_equal isfinite i
     less_equal logical_and logical_not logical_or logical_xor maximum minimum not_equal rint sign
     trunc""".split()  # noqa: SIM905
 ROUNDED_OPERATORS = """absolute add arccos arcsin arctan arctan2 cos divide exp floor_divide hypot
-    log log10 multiply negative power remainder sin sqrt subtract tan tanh""".split()  # noqa: SIM905
-FOURTH_REVISION_OPERATORS = ["cbrt", "cosh", "exp2", "expm1", "log1p", "log2", "sinh"]
+    log log10 multiply negative power remainder sin sqrt subtract tan tanh
+    cbrt cosh exp2 expm1 log1p log2 sinh""".split()  # noqa: SIM905
 
 
 def is_weak_scalar(value: Any) -> bool:
@@ -52,14 +51,7 @@ def check_exactness(operation: str, operands: Sequence[Expression], allowed_coun
         )
 
 
-def is_lazy_ufunc(ufunc: np.ufunc) -> bool:
-    is_in_kernels = ufunc.__name__ not in FOURTH_REVISION_OPERATORS or has_ordered_reducers()
-    return ufunc in IMPLEMENTATIONS and is_in_kernels
-
-
 def apply_ufunc(ufunc: np.ufunc, *operands: Any) -> LazyArray:
-    if not is_lazy_ufunc(ufunc):
-        refuse_operation(f"numpy.{ufunc.__name__}", "The pinned kernels predate it. ")
     *dtypes, result_dtype = ufunc.resolve_dtypes((*map(get_operand_type, operands), None))
     if result_dtype.kind == "b":
         # NumPy compares integers with a Python integer of any size.
@@ -82,18 +74,15 @@ def apply_bitwise(logical_ufunc: np.ufunc, *operands: Any) -> LazyArray:
 
 def convert_to_float(array: LazyArray) -> LazyArray:
     """To the dtype in which NumPy evaluates a function of real numbers."""
-    if is_first_revision():
-        return array
     return array.astype(np.result_type(array.dtype, np.float16))
 
 
 def square_elements(array: LazyArray) -> LazyArray:
-    if not is_first_revision():
-        array = array.astype(np.square.resolve_dtypes((array.dtype, None))[0])
+    array = array.astype(np.square.resolve_dtypes((array.dtype, None))[0])
     return apply_ufunc(np.multiply, array, array)
 
 
-for _name in EXACT_OPERATORS + ROUNDED_OPERATORS + FOURTH_REVISION_OPERATORS:
+for _name in EXACT_OPERATORS + ROUNDED_OPERATORS:
     IMPLEMENTATIONS[getattr(np, _name)] = functools.partial(apply_ufunc, getattr(np, _name))
 
 IMPLEMENTATIONS.update(
@@ -139,7 +128,7 @@ def apply_division(ufunc: np.ufunc, dividend: Any, divisor: Any) -> LazyArray:
     """NumPy defines the quotient and the remainder of an integer divided by zero as zero."""
     result = apply_ufunc(ufunc, dividend, divisor)
     is_nonzero = not isinstance(divisor, LazyArray) and np.all(divisor)
-    if result.dtype.kind == "f" or is_nonzero or is_first_revision():
+    if result.dtype.kind == "f" or is_nonzero:
         return result
     divisor = convert_to_lazy(divisor, result.dtype)
     result = apply_ufunc(ufunc, dividend, choose_elements(divisor, divisor, 1))
@@ -198,7 +187,7 @@ def clip_elements(array: Any, min: Any = None, max: Any = None) -> Any:
 
 @register_function(np.round, np.around)
 def round_elements(array: LazyArray, decimals: int = 0) -> Any:
-    if array.dtype.kind == "b" and decimals == 0 and not is_first_revision():
+    if array.dtype.kind == "b" and decimals == 0:
         return np.rint(array)
     if decimals < 0:
         return (np.rint(array / 10.0**-decimals) * 10.0**-decimals).astype(array.dtype)

@@ -12,7 +12,6 @@ from xarray.core.variable import broadcast_variables
 
 from hashfold.arrays.array import LazyArray, refuse_operation
 from hashfold.arrays.functions import FLOAT64
-from hashfold.arrays.kernels import has_fifth_revision_rules
 from hashfold.arrays.lines import scan_lines
 
 
@@ -75,9 +74,9 @@ def interpolate_points(
     for grid, points in zip(grids, targets, strict=True):
         is_outside |= (points < grid.min()) | (points > grid.max())
         lower, upper, fraction = locate_points(grid, points, "left" if count == 1 else "right")
-        if has_fifth_revision_rules() and count > 1:
+        if count > 1:
             fraction = np.where(lower == upper, 0.0, fraction)
-        if has_fifth_revision_rules() and count == 1 and method == "nearest":
+        if count == 1 and method == "nearest":
             labels = coordinates[0] if coordinates[0].dtype.kind == "f" else grid
             choices.append([(find_nearest_indexes(labels, points), 1)])
             continue

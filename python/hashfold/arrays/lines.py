@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import DTypeLike
 
 from hashfold.arrays import blocks, rechunking, views
-from hashfold.arrays.array import LazyArray, convert_to_lazy, refuse_operation
+from hashfold.arrays.array import LazyArray, convert_to_lazy
 from hashfold.arrays.expressions import (
     Expression,
     MovingReduction,
@@ -16,7 +16,6 @@ from hashfold.arrays.expressions import (
     SlidingWindow,
 )
 from hashfold.arrays.functions import FLOAT64, concatenate_arrays, create_filled, move_axes
-from hashfold.arrays.kernels import has_line_functions
 
 # A block has at least this many results for each sample that it shares with the next one.
 MIN_RESULTS_PER_OVERLAP = 4
@@ -55,8 +54,6 @@ def reduce_lines(
 
 def select_function(function: Reducer) -> Reducer:
     """`function` is a variant of `LineFunction` in `procedures/arrays/src/lines.rs`."""
-    if not has_line_functions():
-        refuse_operation("This operation", "The pinned kernels predate it. ")
     return {"lines": function}
 
 
@@ -72,7 +69,7 @@ def scan_lines(
 def find_window(array: LazyArray, axes: Sequence[int]) -> SlidingWindow | None:
     """The window that a reduction of `axes` collapses, if `reduce_window` can do that."""
     window = array.expression
-    is_suitable = tuple(axes) == (array.ndim - 1,) and array.size > 0 and has_line_functions()
+    is_suitable = tuple(axes) == (array.ndim - 1,) and array.size > 0
     if is_suitable and isinstance(window, SlidingWindow) and not window.has_inexact_integers:
         return window
     return None

@@ -30,7 +30,6 @@ from hashfold.arrays.file_systems import (
 )
 from hashfold.arrays.icechunk_input import ROOT_PATH, IcechunkFileSystem
 from hashfold.arrays.icechunk_session import is_icechunk_store
-from hashfold.arrays.kernels import has_fifth_revision_rules
 from hashfold.arrays.storage import TIME_VERSION_MARK, StoredFile
 from hashfold.client import has_default_client
 from hashfold.errors import (
@@ -147,7 +146,7 @@ def select_names(names: Collection[str], pattern: str) -> list[str]:
     if pattern in names:
         return [pattern]
     matches = fnmatch.filter(names, pattern)
-    matches_hidden = pattern[0] == "." or not has_fifth_revision_rules()
+    matches_hidden = pattern[0] == "."
     return sorted(name for name in matches if matches_hidden or name[0] != ".")
 
 
@@ -192,11 +191,8 @@ def is_cycle(path: str) -> bool:
 
 
 def is_searched(match: Match) -> bool:
-    """Whether a pattern continues below `match`. Earlier releases followed no links."""
-    is_local = isinstance(match.file_system, LocalFileSystem)
-    return match.file is None and (
-        has_fifth_revision_rules() or not (is_local and os.path.islink(match.path))
-    )
+    """Whether a pattern continues below `match`."""
+    return match.file is None
 
 
 def remove_aliases(matches: Iterable[Match]) -> Iterable[Match]:
@@ -206,7 +202,7 @@ def remove_aliases(matches: Iterable[Match]) -> Iterable[Match]:
     )
     entries: dict[tuple[str, str], list[tuple[int, str, Match]]] = {}
     for match in matches:
-        is_directory = match.file is None and has_fifth_revision_rules()
+        is_directory = match.file is None
         directory, name = (match.path, "") if is_directory else os.path.split(match.path)
         real_path, link_count = describe_directory(directory)
         entries.setdefault((real_path, name), []).append((link_count, match.path, match))
@@ -266,7 +262,7 @@ def match_pattern(file_system: AbstractFileSystem, path: str) -> list[Match]:
     matches: Iterable[Match] = match_components(file_system, "/".join(components[:index]), patterns)
     if "**" in patterns and isinstance(file_system, LocalFileSystem):
         matches = remove_aliases(matches)
-    elif isinstance(file_system, LocalFileSystem) and has_fifth_revision_rules():
+    elif isinstance(file_system, LocalFileSystem):
         matches = remove_links_to_matches(list(matches))
     return sorted({match.path: match for match in matches}.values(), key=lambda match: match.path)
 
@@ -311,9 +307,7 @@ class Matcher:
         for match in match_pattern(self._trees, path.rstrip("/")):
             matches += [match] if match.file else match_datasets(self._trees, match.path)
         # The order of the pattern that was stored.
-        return (
-            sorted(matches, key=lambda item: item.path) if has_fifth_revision_rules() else matches
-        )
+        return sorted(matches, key=lambda item: item.path)
 
     def find_matches(self, pattern: str) -> list[Match]:
         if HASH_PATTERN.fullmatch(pattern) and not os.path.exists(pattern):

@@ -28,7 +28,6 @@ from hashfold.arrays.expressions import (
     Tiled,
     View,
 )
-from hashfold.arrays.kernels import has_fifth_revision_rules, is_first_revision
 from hashfold.arrays.storage import Blob, Chunk, ChunkFinder, Coordinates, Encoding, StoredFile
 from hashfold.graph import Node
 
@@ -154,9 +153,9 @@ def describe_array(
         "axes": axes,
         "chunks": chunks,
     }
-    if encoding.missing_values and not is_first_revision():
+    if encoding.missing_values:
         array["missing_values"] = list(map(format_number, encoding.missing_values))
-    if encoding.unwritten_value is not None and not is_first_revision():
+    if encoding.unwritten_value is not None:
         array["unwritten_value"] = format_number(encoding.unwritten_value)
     return array
 
@@ -232,7 +231,7 @@ class ProgramBuilder:
             case _:
                 raise TypeError(f"cannot lower {expression!r}")
         is_foreign = isinstance(expression, Source | CallResult)
-        if is_foreign and expression.dtype.kind == "b" and has_fifth_revision_rules():
+        if is_foreign and expression.dtype.kind == "b":
             # A file or a user's procedure may store any nonzero byte for true.
             register = self._share_instruction("cast", ("bool", register))
         self._registers[key] = register

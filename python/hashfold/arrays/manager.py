@@ -11,7 +11,6 @@ from xarray.namedarray.parallelcompat import ChunkManagerEntrypoint
 
 from hashfold.arrays import blocks, scans  # noqa: F401 (registers NumPy functions)
 from hashfold.arrays.array import LazyArray, convert_to_lazy, refuse_operation
-from hashfold.arrays.kernels import has_fifth_revision_rules
 from hashfold.arrays.planner import Plan
 from hashfold.arrays.rechunking import set_boundaries
 from hashfold.arrays.results import Description, describe_variables
@@ -137,6 +136,4 @@ def build_graph(*objects: xr.DataArray | xr.Dataset, client: Client | None = Non
         starts.append(len(expressions))
         expressions += [array.expression for array in arrays]
         descriptions += own_descriptions
-    return Plan(
-        expressions, client, descriptions, starts if has_fifth_revision_rules() else [0]
-    ).graph
+    return Plan(expressions, client, descriptions, starts).graph

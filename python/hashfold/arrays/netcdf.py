@@ -13,7 +13,6 @@ import xarray as xr
 from numpy.typing import NDArray
 
 from hashfold.arrays import conventions
-from hashfold.arrays.kernels import has_fifth_revision_rules
 from hashfold.arrays.storage import (
     Chunk,
     ChunkFinder,
@@ -225,7 +224,7 @@ class Hdf5Container:
 def correct_name(name: Any) -> str:
     """The format specifies UTF-8, but SciPy reads and writes names in Latin-1."""
     with contextlib.suppress(UnicodeDecodeError):
-        return str(name.encode("latin1").decode() if has_fifth_revision_rules() else name)
+        return str(name.encode("latin1").decode())
     return str(name)
 
 

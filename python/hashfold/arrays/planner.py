@@ -18,7 +18,7 @@ from hashfold.arrays import results
 from hashfold.arrays.calls import Call, CallResult, Invocation, Layout
 from hashfold.arrays.collector import pause_collector
 from hashfold.arrays.expressions import Expression, Reduction, Tiled
-from hashfold.arrays.kernels import add_kernels, has_line_functions
+from hashfold.arrays.kernels import add_kernels
 from hashfold.arrays.labels import Labeler, describe_reducer, describe_sources
 from hashfold.arrays.lowering import Indexes, ProgramBuilder
 from hashfold.arrays.recipes import RecipeBook
@@ -173,7 +173,7 @@ class Plan:
                 node = self.add_blob(tile.blob)
                 self.graph.mark_output(node)
                 self._outputs.append((index, coordinates, node, tile))
-            if descriptions and tiles and has_line_functions():
+            if descriptions and tiles:
                 self._trees[index] = self._add_tree(root, tiles, descriptions[index])
 
     def add_bytes(self, contents: bytes) -> Node:

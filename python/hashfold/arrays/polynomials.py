@@ -9,13 +9,10 @@ from numpy.typing import NDArray
 from hashfold.arrays.analysis import fit_line
 from hashfold.arrays.array import LazyArray, refuse_operation
 from hashfold.arrays.functions import FLOAT64
-from hashfold.arrays.kernels import has_fifth_revision_rules
 from hashfold.arrays.views import orient_key
 
 # Relative to its length, less of a column than this is the rounding error of a dependent one.
 MIN_INDEPENDENT_PART = 1e-13
-# The normal equations square that ratio, so their rounding error is reached much earlier.
-MIN_RELATIVE_PIVOT = 1e-13
 
 
 def factor_columns(matrix: NDArray[Any]) -> tuple[list[NDArray[Any]], NDArray[np.float64]]:
@@ -67,11 +64,7 @@ def solve_by_projections(basis: list[NDArray[Any]], samples: Any, is_valid: Any)
 
 def check_rank(matrix: NDArray[Any], rcond: float | None) -> None:
     """NumPy would return the solution of least norm among those of a truncated matrix."""
-    if (
-        has_fifth_revision_rules()
-        and rcond is not None
-        and rcond > len(matrix) * np.finfo(float).eps
-    ):
+    if rcond is not None and rcond > len(matrix) * np.finfo(float).eps:
         singular_values = np.linalg.svd(matrix, compute_uv=False)
         if singular_values[-1] <= rcond * singular_values[0]:
             refuse_operation(f"A fit that rcond={rcond} truncates")
@@ -81,30 +74,10 @@ def fit_polynomial(matrix: NDArray[Any], values: Any, is_valid: Any, skips_nan: 
     """Solves for each cell in a basis that is orthonormal over all positions."""
     columns, triangle = factor_columns(matrix)
     basis = [orient_key(column, 0, values.ndim) for column in columns]
-    samples = np.where(is_valid, values, 0.0) if skips_nan else values
-    moments = [(samples * vector).sum(axis=0) for vector in basis]
     if not skips_nan:
-        return substitute_backward(triangle, moments)
-    if has_fifth_revision_rules():
-        return substitute_backward(triangle, solve_by_projections(basis, samples, is_valid))
-    # The normal equations lose twice as many digits.
-    order = len(basis)
-    gram = [
-        {
-            index: np.where(is_valid, basis[row] * basis[index], 0.0).sum(axis=0)
-            for index in range(row, order)
-        }
-        for row in range(order)
-    ]
-    for pivot, diagonal in enumerate([gram[row][row] for row in range(order)]):
-        is_determined = gram[pivot][pivot] > diagonal * MIN_RELATIVE_PIVOT
-        gram[pivot][pivot] = np.where(is_determined, gram[pivot][pivot], np.nan)
-        for row in range(pivot + 1, order):
-            factor = gram[pivot][row] / gram[pivot][pivot]
-            moments[row] = moments[row] - factor * moments[pivot]
-            for index in range(row, order):
-                gram[row][index] = gram[row][index] - factor * gram[pivot][index]
-    return substitute_backward(triangle, substitute_backward(gram, moments))
+        return substitute_backward(triangle, [(values * vector).sum(axis=0) for vector in basis])
+    samples = np.where(is_valid, values, 0.0)
+    return substitute_backward(triangle, solve_by_projections(basis, samples, is_valid))
 
 
 def fit_coefficients(matrix: NDArray[Any], array: LazyArray, skips_nan: bool) -> tuple[Any, Any]:

@@ -8,7 +8,6 @@ import numpy as np
 from hashfold.arrays import blocks, views
 from hashfold.arrays.array import refuse_operation
 from hashfold.arrays.expressions import Expression, Reduction
-from hashfold.arrays.kernels import has_line_functions
 
 # A step holds 8 bytes for each sample of each of its lines.
 LINE_BLOCK_ELEMENTS = 1 << 23
@@ -45,7 +44,7 @@ def rechunk_lines(
         return split, sum(map(len, split)) > sum(map(len, merged))
 
     boundaries, needs_splitting = merge_reduced_axes(operand.boundaries, math.prod(operand.shape))
-    if not needs_splitting or (reuses_stages and operand.is_staged and has_line_functions()):
+    if not needs_splitting or (reuses_stages and operand.is_staged):
         return operand, boundaries
     stage = Reduction(operand, (), "copy", operand.dtype)
     while True:
@@ -59,7 +58,7 @@ def stage_axes(operand: Expression, merged_axes: Sequence[int]) -> Expression:
     """An equal expression, from which blocks that span `merged_axes` read only what they need."""
     kept_axes = [axis for axis in range(len(operand.shape)) if axis not in merged_axes]
     sample_count = math.prod(operand.shape[axis] for axis in merged_axes)
-    if not (has_line_functions() and kept_axes and merged_axes) or sample_count > MAX_LINE_SAMPLES:
+    if not (kept_axes and merged_axes) or sample_count > MAX_LINE_SAMPLES:
         return operand
     order = [*kept_axes, *merged_axes]
     transposed = views.transpose_axes(operand, order)
@@ -83,7 +82,7 @@ def align_operands(operands: Sequence[Expression]) -> list[Expression]:
     A quantile over time is cut in space. In `tas > quantile`, each piece would decode each file.
     """
     readers = [item for item in operands if item.reads_files]
-    if not readers or not has_line_functions():
+    if not readers:
         return list(operands)
     reader = max(readers, key=lambda item: math.prod(item.shape))
 

@@ -24,7 +24,6 @@ from hashfold.arrays.functions import (
     choose_elements,
     move_axes,
 )
-from hashfold.arrays.kernels import has_line_functions, is_first_revision
 from hashfold.arrays.lines import find_window, reduce_lines, reduce_window, select_function
 from hashfold.arrays.lowering import format_number
 
@@ -112,7 +111,7 @@ def compute_variance(
     squares = compute_sum(choose_elements(is_counted, deviations * deviations, 0), axes, False)
     divisor = compute_sum(convert_to_lazy(is_counted), axes, False, FLOAT64) - ddof
     # Without degrees of freedom, `numpy.var` divides by zero, and `numpy.nanvar` gives NaN.
-    is_nan = (skips_nan and array.dtype.kind == "f") or is_first_revision()
+    is_nan = skips_nan and array.dtype.kind == "f"
     undefined = np.nan if is_nan else squares / 0.0
     variance = choose_elements(divisor > 0, squares / divisor, undefined)
     return variance.astype(get_float_dtype(array, dtype))
@@ -163,11 +162,9 @@ def reduce_quantiles(
 ) -> LazyArray:
     """Skips NaN. The last axis of the result holds the probabilities."""
     texts = [format_number(item) for item in probabilities.flat]
-    reducer: Reducer = {"quantiles": texts}
-    if has_line_functions() or plotting_positions != QUANTILE_METHODS["linear"]:
-        alpha, beta = map(format_number, plotting_positions)
-        options = {"probabilities": texts, "alpha": alpha, "beta": beta}
-        reducer = select_function({"quantiles": options})
+    alpha, beta = map(format_number, plotting_positions)
+    options = {"probabilities": texts, "alpha": alpha, "beta": beta}
+    reducer = select_function({"quantiles": options})
     return reduce_lines(array, axes, reducer, len(texts), FLOAT64)
 
 
@@ -240,10 +237,7 @@ def contract_arrays(subscripts: str, *operands: Any, optimize: Any = False) -> A
     if np.result_type(*arrays).kind in "iu":
         check_exactness("einsum", [array.expression for array in arrays])
     product = functools.reduce(operator.mul, factors)
-    if (
-        np.result_type(*arrays).name in ("int32", "int64", "uint32", "uint64")
-        and not is_first_revision()
-    ):
+    if np.result_type(*arrays).name in ("int32", "int64", "uint32", "uint64"):
         # The cast fails if a product was rounded, which a sum that cancels would hide.
         product = product.astype(np.int64)
     axes: Sequence[int] = range(len(kept), len(order))

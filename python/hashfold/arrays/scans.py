@@ -17,7 +17,6 @@ from hashfold.arrays.array import (
     register_function,
 )
 from hashfold.arrays.functions import FLOAT64, check_exactness, choose_elements, create_filled
-from hashfold.arrays.kernels import has_ordered_reducers
 from hashfold.arrays.lines import reduce_lines, scan_lines, select_function
 from hashfold.arrays.reductions import (
     Axes,
@@ -102,7 +101,7 @@ def compute_product(
 
 def locate_extremum(reducer: str, array: LazyArray, axes: Axes, skips_nan: bool) -> LazyArray:
     """The first index of the extremum. A step fails if `skips_nan` leaves no sample."""
-    if has_ordered_reducers() and len(axes) == 1 and array.size > 0:
+    if len(axes) == 1 and array.size > 0:
         name = "argmin" if reducer == "minimum" else "argmax"
         positions = reduce_axes(array, axes, name, FLOAT64)
         if array.dtype.kind == "f" and not skips_nan:
@@ -143,9 +142,7 @@ def look_up_labels(labels: Any, indexes: LazyArray) -> LazyArray:
 def find_first(array: LazyArray, axis: int) -> LazyArray:
     """The first value along `axis` that is not NaN."""
     axes = (axis % array.ndim,)
-    if has_ordered_reducers():
-        return convert_to_lazy(np.squeeze(reduce_axes(array, axes, "first", array.dtype), axes))
-    return reduce_lines(array, axes, select_function("first"), 1, array.dtype)[..., 0]
+    return convert_to_lazy(np.squeeze(reduce_axes(array, axes, "first", array.dtype), axes))
 
 
 def fill_forward(array: LazyArray, limit: int | None, axis: int) -> LazyArray:

@@ -28,7 +28,6 @@ from hashfold.arrays.array import (
 )
 from hashfold.arrays.exported_values import EXPORT_LOCK, BufferOwner
 from hashfold.arrays.expressions import Constant, is_supported_dtype
-from hashfold.arrays.kernels import has_fifth_revision_rules, has_line_functions
 from hashfold.arrays.manager import ChunkManager, describe_object
 from hashfold.arrays.polynomials import check_rank, fit_coefficients
 from hashfold.arrays.requested_blocks import inherit_blocks, restore_requested_blocks
@@ -142,8 +141,7 @@ def contract_arrays(original: Original, /, *args: Any, **options: Any) -> Any:
 @install_hook("_unstack_full_reindex", xr.Dataset)
 def unstack_dimension(original: Original, item: Any, dim: Any, *args: Any) -> Any:
     """Unstacking mixes the blocks of `dim`, so each later block would decode all their files."""
-    is_staged = is_lazy(item) and has_line_functions()
-    return original(item.chunk({dim: -1}) if is_staged else item, dim, *args)
+    return original(item.chunk({dim: -1}) if is_lazy(item) else item, dim, *args)
 
 
 @install_hook("push", duck_array_ops, missing)
@@ -240,14 +238,14 @@ def fit_polynomials(
     **options: Any,
 ) -> Any:
     """By default, xarray would run a job to find whether there are missing values."""
-    if skipna is None and is_lazy(item) and has_line_functions():
+    if skipna is None and is_lazy(item):
         skipna = True
     return original(item, dim, deg, skipna, *args, **options)
 
 
 @install_hook("least_squares", fit)
 def solve_least_squares(original: Original, matrix: Any, values: Any, **options: Any) -> Any:
-    if isinstance(values, LazyArray) and has_line_functions():
+    if isinstance(values, LazyArray):
         check_rank(matrix, options.get("rcond"))
         return fit_coefficients(matrix, values, bool(options["skipna"]))
     return original(matrix, values, **options)
@@ -300,9 +298,7 @@ def redirect_imported_map_blocks() -> None:
     original = functools.update_wrapper(FunctionType(*fields), imported)
     vars(original).pop("__wrapped__")
     vars(xr)["map_blocks"] = vars(parallel)["map_blocks"] = original
-    vars(parallel)["find_map_blocks"] = lambda: (
-        parallel.map_blocks if has_fifth_revision_rules() else original
-    )
+    vars(parallel)["find_map_blocks"] = lambda: parallel.map_blocks
     imported.__signature__ = inspect.signature(original)
     imported.__code__, imported.__defaults__ = call_hook.__code__, None
 
@@ -314,8 +310,8 @@ redirect_imported_map_blocks()
 def apply_block_function(
     original: Original, func: Any, obj: Any, *args: Any, **options: Any
 ) -> Any:
-    is_remote = isinstance(obj, xr.DataArray | xr.Dataset) and is_lazy(obj) and has_line_functions()
-    if is_remote and has_fifth_revision_rules():
+    is_remote = isinstance(obj, xr.DataArray | xr.Dataset) and is_lazy(obj)
+    if is_remote:
 
         def restore_blocks(value: Any) -> Any:
             is_list = isinstance(value, list | tuple)
@@ -375,11 +371,8 @@ def get_values(original: Original, item: Any) -> Any:
     is_array = isinstance(item, xr.DataArray)
     variable = item.variable if is_array else item
     # xarray itself passes the values on as a copy, such as the data of a DataFrame.
-    is_exported = (
-        isinstance(variable._data, LazyArray)
-        and has_fifth_revision_rules()
-        and not sys._getframe(1).f_globals.get("__name__", "").startswith("xarray.")
-    )
+    is_internal = sys._getframe(1).f_globals.get("__name__", "").startswith("xarray.")
+    is_exported = isinstance(variable._data, LazyArray) and not is_internal
     compute_values = functools.partial(convert_to_numpy, original) if is_array else original
     values, computed_expression = None, None
     # Another thread may export or change the values during the job.

@@ -21,16 +21,15 @@ import xarray as xr
 from numpy.lib.array_utils import byte_bounds
 
 from hashfold.arrays.array import LazyArray
-from hashfold.arrays.kernels import has_fifth_revision_rules
 from hashfold.errors import UnsupportedOperationError
 from hashfold.functions.runtime import LIBRARY_NAMES
 from hashfold.functions.sources import CaptureError, read_source
 
 # Every byte of this affects the hashes of users' steps.
 PRELUDE = """\
-import base64, datetime, functools, linecache, numpy, types, xarray
+import base64, builtins, datetime, functools, linecache, numpy, types, xarray
 from importlib import import_module
-def define_function(text, file_name):
+def define_function(text, file_name, compile):
     linecache.cache[file_name] = (len(text), None, text.splitlines(True), file_name)
     scope, names = {"__name__": "__main__"}, {}
     exec(compile("_ = " * text.startswith("lambda") + text, file_name, "exec"), scope, names)
@@ -67,12 +66,6 @@ def create_module(members, absent_names):
         __delattr__ = __setattr__
     return Module()
 """
-# That of the releases whose kernels can be pinned.
-EARLIER_MODULE_PRELUDE = """\
-class Module:
-    def __getattr__(self, name):
-        raise RuntimeError(f"{name!r} was not captured: write it as module.{name} in the function")
-"""
 # These reach variables whose names the source does not show.
 DYNAMIC_BUILTINS = ("__import__", "eval", "exec", "globals")
 # Their compiled functions do not say which module exports them.
@@ -86,7 +79,7 @@ def is_library(module_name: str) -> bool:
     # A user's file may have the name of a standard module.
     path = getattr(sys.modules.get(package), "__file__", None)
     if package not in sys.modules and (spec := importlib.util.find_spec(package)):
-        path = spec.origin if spec.has_location and has_fifth_revision_rules() else None
+        path = spec.origin if spec.has_location else None
     return path is None or path.startswith(sysconfig.get_path("stdlib"))
 
 
@@ -121,6 +114,9 @@ def find_library_name(value: Any) -> str | None:
     parts = str(getattr(value, "__module__", "")).split(".")
     module_names = [".".join(parts[:count]) for count in range(1, len(parts) + 1)]
     own_name = getattr(value, "__name__", None)
+    # In the runtime, `numpy.int32` is the index type.
+    if value is np.int32 or value is np.uint32:
+        own_name = "intc" if value is np.int32 else "uintc"
     for module_name in filter(is_library, [*module_names, *EXPORTING_MODULES]):
         members = vars(sys.modules[module_name]) if module_name in sys.modules else {}
         if names := [name for name, member in members.items() if member is value]:
@@ -135,7 +131,6 @@ class ScriptWriter:
         self._variables: dict[object, tuple[str, Any]] = {}
         # The names through which the current value was reached.
         self.path: list[str] = []
-        self.is_exact = has_fifth_revision_rules()
 
     def _declare_variable(self, key: object, value: Any, expression: str) -> str:
         name = f"value_{len(self._variables)}"
@@ -161,12 +156,9 @@ class ScriptWriter:
         key = (id(module), tuple(attribute_names))
         if key not in self._variables:
             members = {name: vars(module)[name] for name in attribute_names if name in vars(module)}
-            if self.is_exact:
-                absent_names = tuple(name for name in attribute_names if not hasattr(module, name))
-                target = self._declare_variable((key, "members"), module, "{}")
-                self._declare_variable(key, module, f"create_module({target}, {absent_names!r})")
-            else:
-                target = f"vars({self._declare_variable(key, module, 'Module()')})"
+            absent_names = tuple(name for name in attribute_names if not hasattr(module, name))
+            target = self._declare_variable((key, "members"), module, "{}")
+            self._declare_variable(key, module, f"create_module({target}, {absent_names!r})")
             encoded_members = self._encode_members(members, attribute_names)
             self.statements.append(f"{target}.update({encoded_members})")
         return self._variables[key][0]
@@ -188,15 +180,18 @@ class ScriptWriter:
             elif name in DYNAMIC_BUILTINS:
                 raise CaptureError(f"it calls {name}, so its source does not show what it uses")
         for name, value in members.items():
-            if self.is_exact and name in source.reflected_names and is_own_module(value):
+            if name in source.reflected_names and is_own_module(value):
                 raise CaptureError(
                     f"it lists or assigns the attributes of the module {name!r}; "
                     f"read each as {name}.NAME, and pass other values as arguments"
                 )
         file_name = f"{function.__code__.co_name.strip('<>')}:{len(self._variables)}"
-        definition = f"define_function({source.text!r}, {file_name!r})"
+        # The sandbox rebinds `compile` to widen indexes, which this package's adapters do not need.
+        is_adapter = function.__globals__.get("__package__") == __package__
+        compiler = "builtins.compile" if is_adapter else "compile"
+        definition = f"define_function({source.text!r}, {file_name!r}, {compiler})"
         variable = self._declare_variable(id(function), function, definition)
-        if self.is_exact and function.__name__ != function.__code__.co_name:
+        if function.__name__ != function.__code__.co_name:
             self.statements.append(f"{variable}.__name__ = {function.__name__!a}")
         for field, values in [("__globals__", members), ("__dict__", vars(function))]:
             if values:
@@ -214,10 +209,10 @@ class ScriptWriter:
         if array.dtype.kind == "O":
             items = self.encode_value(array.ravel().tolist())
             return f"numpy.fromiter({items}, object).reshape({array.shape})"
-        is_changed = self.is_exact and is_extended_precision(array.dtype)
+        is_changed = is_extended_precision(array.dtype)
         if array.dtype.kind not in "biufcmMSU" or is_changed:
             raise CaptureError(f"arrays of dtype {array.dtype} are not supported")
-        if self.is_exact and np.isfortran(array):
+        if np.isfortran(array):
             return f"{self._encode_array(array.T)}.T"
         text = base64.b64encode(array.tobytes())
         return self._encode_call("decode_array", text, array.dtype.str, array.shape)
@@ -306,7 +301,7 @@ class ScriptWriter:
             raise CaptureError("it is a lazy array; pass it as an argument, or compute it first")
         if (expression := self._encode_mutable(value)) is not None:
             # A function in the value may have named the value, which then has a variable already.
-            if self.is_exact and id(value) in self._variables:
+            if id(value) in self._variables:
                 return self._variables[id(value)][0]
             return self._declare_variable(id(value), value, expression)
         if callable(value) and (expression := find_library_name(value)):
@@ -328,7 +323,5 @@ def write_script(value: Any, name: str) -> str:
         reason = "it contains itself" if isinstance(error, RecursionError) else str(error)
         subject = " -> ".join([name, *writer.path[:20]])
         raise UnsupportedOperationError(f"cannot capture {subject}: {reason}") from None
-    if writer.is_exact:
-        writer.restore_shared_memory()
-    prelude = PRELUDE + (MODULE_PRELUDE if writer.is_exact else EARLIER_MODULE_PRELUDE)
-    return "\n".join([prelude, *writer.statements, f"root = {expression}\n"])
+    writer.restore_shared_memory()
+    return "\n".join([PRELUDE + MODULE_PRELUDE, *writer.statements, f"root = {expression}\n"])

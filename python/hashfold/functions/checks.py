@@ -1,7 +1,6 @@
 """Checks of a function's results, which run in the sandbox. Any edit changes users' hashes."""
 
 import hashlib
-import sys
 from collections.abc import Callable, Sequence
 from typing import Any
 
@@ -22,11 +21,8 @@ def convert_result(result: Any, dtype: np.dtype[Any], casting: Any) -> NDArray[A
     values = np.ma.filled(result, 0) if has_mask else np.asarray(result)
     converted = values
     if values.dtype != dtype:
-        # `astype` would widen an `int32` that overflows, but this module's function is not wrapped.
-        concatenate = sys.modules["numpy._core.multiarray"].concatenate
         with np.errstate(all="ignore"):
-            converted = concatenate([values.ravel()], dtype=dtype, casting=casting)
-        converted = converted.reshape(values.shape)
+            converted = values.astype(dtype, casting=casting)
         if dtype.kind == "b":
             # A count's truth value is exact, but a missing value has none.
             is_changed = np.asarray(values != values)
@@ -77,7 +73,7 @@ def call_with_coordinates(
                 raise ValueError(f"the result's coordinate {key!r} differs from the template's")
         return result
 
-    return call_with_objects(call_function, arguments, outputs, (), *arrays[:argument_count])
+    return call_with_objects(call_function, arguments, outputs, *arrays[:argument_count])
 
 
 def append_digests(

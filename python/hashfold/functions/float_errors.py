@@ -5,6 +5,7 @@ checks are slow, so they start when a step first asks for more than NumPy's defa
 """
 
 import functools
+import sys
 import warnings
 from collections.abc import Callable, Sequence
 from types import SimpleNamespace
@@ -12,7 +13,7 @@ from typing import Any
 
 import numpy as np
 
-from hashfold.functions.integers import get_selection, rebind_reductions, wrap_attribute
+from hashfold.functions.wrapping import wrap_attribute
 
 # By the keys of `numpy.errstate`: NumPy's description and status flag.
 ERROR_KINDS = {
@@ -36,6 +37,19 @@ OPERATOR_UFUNC_NAMES = {
 }
 
 state = SimpleNamespace(is_installed=False, is_checking=False)
+
+
+def rebind_reductions() -> None:
+    """`ndarray.sum` and its like call methods that were bound at NumPy's import."""
+    methods = sys.modules["numpy._core._methods"]
+    vars(methods).update(umr_sum=np.add.reduce, umr_prod=np.multiply.reduce)
+    vars(methods).update(umr_maximum=np.maximum.reduce, umr_minimum=np.minimum.reduce)
+
+
+def get_selection(options: Any) -> Any:
+    """A ufunc's `where`, for which NumPy's own functions may pass their marker of no value."""
+    selection = options.get("where", True)
+    return True if selection is vars(np)["_NoValue"] else selection
 
 
 def find_errors(name: str, operands: Sequence[Any], result: Any) -> dict[str, Any]:

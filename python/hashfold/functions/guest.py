@@ -69,10 +69,9 @@ def call_with_objects(
     function: Callable[..., Any],
     arguments: Sequence[tuple[str, Any]],
     outputs: Sequence[tuple[Any, Sequence[Any]]],
-    labeled_dims: Sequence[Any],
     *arrays: Any,
 ) -> Any:
-    """`arrays` are the variables of the xarray `arguments`, and then the expected labels."""
+    """`arrays` are the variables of the xarray `arguments`."""
     remaining_arrays, values = iter(arrays), []
     for kind, value in arguments:
         if kind != "value":
@@ -87,9 +86,6 @@ def call_with_objects(
     result = function(*values)
     if not isinstance(result, xr.DataArray | xr.Dataset):
         raise TypeError(f"the function returned {type(result)}, expected a DataArray or Dataset")
-    for dim, labels in zip(labeled_dims, remaining_arrays, strict=True):
-        if dim in result.coords and not result[dim].variable.equals(xr.Variable(dim, labels)):
-            raise ValueError(f"the result's coordinate {dim!r} differs from the template's")
     return [
         (result if key is None else result[key]).transpose(*dims).values for key, dims in outputs
     ]

@@ -14,11 +14,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from hashfold.arrays import blocks, rechunking
-from hashfold.arrays.array import LazyArray, refuse_operation
+from hashfold.arrays.array import IMPLEMENTATIONS, LazyArray, refuse_operation
 from hashfold.arrays.calls import Call, CallResult, Layout, Procedure
 from hashfold.arrays.expressions import Expression
-from hashfold.arrays.functions import is_lazy_ufunc
-from hashfold.arrays.kernels import has_fifth_revision_rules, has_line_functions
 from hashfold.arrays.substitutes import find_substitute
 from hashfold.errors import InvalidInputError
 from hashfold.functions import checks, guest
@@ -37,11 +35,10 @@ def parse_signature(signature: str) -> list[list[list[str]]]:
 def copy_operand(value: Any) -> NDArray[Any]:
     """An array in memory, in a dtype whose bytes are its values."""
     array = np.array(value)
-    if has_fifth_revision_rules():
-        if np.ma.is_masked(np.ma.asanyarray(value)):
-            refuse_operation("A masked argument of a function", "Call its filled(numpy.nan). ")
-        if is_extended_precision(array.dtype):
-            refuse_operation(f"A function of an array of dtype {array.dtype}", "Use float64. ")
+    if np.ma.is_masked(np.ma.asanyarray(value)):
+        refuse_operation("A masked argument of a function", "Call its filled(numpy.nan). ")
+    if is_extended_precision(array.dtype):
+        refuse_operation(f"A function of an array of dtype {array.dtype}", "Use float64. ")
     if array.dtype.kind == "O" and all(isinstance(item, str) for item in array.flat):
         return array.astype(str)
     if array.dtype.kind not in "biufcmMSU":
@@ -83,15 +80,14 @@ def adapt_function(
     """A function from the blocks of the arrays to a sequence of results."""
     input_dims, output_dims = parse_signature(signature)
     dtypes = None if output_dtypes is None else [np.dtype(item) for item in output_dtypes]
-    checked_dtypes = dtypes if has_fifth_revision_rules() else None
     if vectorize:
-        if checked_dtypes:
-            function = functools.partial(checks.convert_elements, function, checked_dtypes)
+        if dtypes:
+            function = functools.partial(checks.convert_elements, function, dtypes)
         has_core_dims = any(input_dims + output_dims)
         function = np.vectorize(function, dtypes, signature=signature if has_core_dims else None)
     function = functools.partial(guest.call_gufunc, function, scalars, len(output_dims))
-    if checked_dtypes:
-        function = functools.partial(checks.convert_results, function, checked_dtypes)
+    if dtypes:
+        function = functools.partial(checks.convert_results, function, dtypes)
     return function
 
 
@@ -149,15 +145,10 @@ def apply_gufunc(
     allow_rechunk: bool = True,
 ) -> Any:
     input_dims, output_dims = parse_signature(signature)
-    if not has_line_functions():
-        # The releases of those kernels traced a function that consists of lazy operations.
-        if vectorize or isinstance(function, WasmFunction):
-            refuse_operation("A vectorized function or a module", "The pinned kernels predate it. ")
-        return function(*arguments)
     bound = functools.partial(function)
     if substitute := find_substitute(bound.func, len(input_dims[0])):
         return substitute(*bound.args, *arguments, **bound.keywords)
-    if isinstance(function, np.ufunc) and is_lazy_ufunc(function) and output_dtypes is None:
+    if isinstance(function, np.ufunc) and function in IMPLEMENTATIONS and output_dtypes is None:
         return function(*arguments)
 
     is_module = isinstance(bound.func, WasmFunction)
@@ -189,8 +180,7 @@ def apply_gufunc(
         procedure = PythonFunction(adapt(output_dtypes), name)
         if output_dtypes is None:
             output_dtypes = infer_dtypes(adapt(None), arrays, array_dims)
-            if has_fifth_revision_rules():
-                procedure = PythonFunction(adapt(output_dtypes), name)
+            procedure = PythonFunction(adapt(output_dtypes), name)
     if len(output_dtypes) != len(output_dims):
         raise InvalidInputError(
             f"output_dtypes={output_dtypes} is not for {len(output_dims)} outputs"

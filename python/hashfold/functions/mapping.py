@@ -12,7 +12,6 @@ from numpy.typing import NDArray
 from hashfold.arrays import blocks
 from hashfold.arrays.array import LazyArray
 from hashfold.arrays.calls import Call, CallResult, Layout, Procedure
-from hashfold.arrays.kernels import has_fifth_revision_rules
 from hashfold.errors import InvalidInputError
 from hashfold.functions import checks, guest
 from hashfold.functions.gufuncs import copy_operand
@@ -193,12 +192,11 @@ def map_blocks(
     encoded_arguments = list(map(add_argument, arguments))
     variables = get_data_variables(template)
     layouts = [create_layout(item.dims, item, result_grid) for item in variables.values()]
-    is_checked = has_fifth_revision_rules()
     # Every block along the grid's other dimensions gives a value for such a variable.
     messages = {
         index: f"variable {key!r} lacks the dimensions {missing_dims}, which have several blocks"
         for index, (key, item) in enumerate(variables.items())
-        if is_checked and (missing_dims := [dim for dim in grid_dims if dim not in item.dims])
+        if (missing_dims := [dim for dim in grid_dims if dim not in item.dims])
     }
     remedy = "call .chunk with -1 for those dimensions first"
     procedure: Procedure
@@ -208,20 +206,15 @@ def map_blocks(
         procedure = func
     else:
         outputs = [(key, variable.dims) for key, variable in variables.items()]
-        labeled_dims = [dim for dim in template.dims if dim in template.coords]
-        for key in template.coords.variables if is_checked else labeled_dims:
+        for key in template.coords.variables:
             add_input(template[key].variable, result_grid)
         fields = (function, encoded_arguments, outputs)
-        if is_checked:
-            coordinates = [(key, item.dims) for key, item in template.coords.variables.items()]
-            adapter = functools.partial(checks.call_with_coordinates, *fields, coordinates)
-        else:
-            adapter = functools.partial(guest.call_with_objects, *fields, labeled_dims)
+        coordinates = [(key, item.dims) for key, item in template.coords.variables.items()]
+        adapter = functools.partial(checks.call_with_coordinates, *fields, coordinates)
         if calendars:
             adapter = functools.partial(guest.call_with_dates, adapter, calendars)
-        if is_checked:
-            dtypes = [layout.dtype for layout in layouts]
-            adapter = functools.partial(checks.convert_results, adapter, dtypes)
+        dtypes = [layout.dtype for layout in layouts]
+        adapter = functools.partial(checks.convert_results, adapter, dtypes)
         if messages:
             adapter = functools.partial(
                 checks.append_digests, adapter, list(messages), len(grid_dims)

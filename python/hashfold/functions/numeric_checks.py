@@ -3,15 +3,13 @@
 Compiling them would take four times as long as a small step, so one step of the graph does that.
 """
 
-import re
 from pathlib import Path
 from weakref import WeakKeyDictionary
 
 from hashfold.functions import runtime
 from hashfold.graph import Graph, Node
 
-MODULE_NAMES = ("integers", "float_errors")
-INT32_PATTERN = re.compile(r"""int32|intc\b|['"][<=]?i4?\\?['"]""")
+MODULE_NAMES = ("wrapping", "indexes", "narrowing", "float_errors")
 # Every byte of these affects the hashes of users' steps.
 COMPILER_SCRIPT = f"""\
 import marshal, sys
@@ -25,8 +23,12 @@ import marshal, sys, types
 for name, code in marshal.loads(open("/in/checks", "rb").read()).items():
     checks = sys.modules["hashfold.functions." + name] = types.ModuleType(name)
     exec(code, vars(checks))
-    checks.install_checks()
-from hashfold.functions.integers import run_function
+from hashfold.functions.float_errors import install_checks
+from hashfold.functions.indexes import compile_function as compile, install_promotions
+from hashfold.functions.narrowing import install_narrowing
+install_promotions()
+install_narrowing()
+install_checks()
 """
 
 _compiler_nodes: WeakKeyDictionary[Graph, Node] = WeakKeyDictionary()
@@ -51,5 +53,4 @@ def add_checks(graph: Graph) -> Node:
 
 def write_checked_script(script: str) -> str:
     """Calls the `root` that `script` defines."""
-    names_int32 = bool(INT32_PATTERN.search(script))
-    return f"{PROLOGUE}{script}run_function(root, {names_int32})\nraise_capture_error()\n"
+    return f"{PROLOGUE}{script}root()\nraise_capture_error()\n"

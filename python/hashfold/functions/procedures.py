@@ -7,7 +7,6 @@ from pathlib import Path
 from typing import Any, NoReturn
 
 from hashfold.arrays.calls import Invocation
-from hashfold.arrays.kernels import has_fifth_revision_rules
 from hashfold.errors import InvalidInputError
 from hashfold.functions import guest, numeric_checks, runtime
 from hashfold.functions.capture import write_script
@@ -28,10 +27,7 @@ class PythonFunction:
     def __init__(self, function: Callable[..., Any], name: str) -> None:
         self.name = name
         script = write_script(functools.partial(guest.run_invocation, function), name)
-        self._is_checked = has_fifth_revision_rules()
-        self._script = (
-            numeric_checks.write_checked_script(script) if self._is_checked else f"{script}root()\n"
-        ).encode()
+        self._script = numeric_checks.write_checked_script(script).encode()
         self._add_script = functools.lru_cache(maxsize=1)(Graph.add_bytes)
 
     def add_step(self, graph: Graph, invocation: Invocation) -> Node:
@@ -42,8 +38,7 @@ class PythonFunction:
         inputs = {str(index): node for index, node in enumerate(invocation.inputs)}
         inputs["script"] = self._add_script(graph, self._script)
         inputs["types"] = graph.add_bytes(json.dumps(types).encode())
-        if self._is_checked:
-            inputs["checks"] = numeric_checks.add_checks(graph)
+        inputs["checks"] = numeric_checks.add_checks(graph)
         nodes = runtime.add_runtime(graph)
         step = graph.add_step(
             nodes[runtime.INTERPRETER.name],

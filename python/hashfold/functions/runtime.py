@@ -27,7 +27,15 @@ INITIALIZATION_SCRIPT = """
 import sys
 sys.path.append("/usr/local/lib/xarray.zip")
 import ast, base64, functools, gc, importlib, io, json, linecache, marshal, os, pickle, traceback
-import numpy, numpy.fft, numpy.linalg, numpy.ma, numpy.polynomial, numpy.random, pandas, xarray
+import numpy
+# The names of the types that `numpy_patches.py` changes. SciPy's compiled code requires that the
+# attribute `int32` remains C's `long`.
+aliases = dict(int_=numpy.int64, uint=numpy.uint64)
+numpy.sctypeDict.update(aliases, int=numpy.int64, int32=numpy.intc, uint32=numpy.uintc)
+numpy.typecodes.update(Integer="bhiq", UnsignedInteger="BHIQ")
+for scope in [vars(module) for name, module in sys.modules.items() if name.startswith("numpy")]:
+    scope.update({name: aliases[name] for name in aliases if name in scope})
+import numpy.fft, numpy.linalg, numpy.ma, numpy.polynomial, numpy.random, pandas, xarray
 import scipy.fft, scipy.integrate, scipy.interpolate, scipy.linalg, scipy.ndimage
 import scipy.optimize, scipy.signal, scipy.special, scipy.stats
 xarray.DataArray([0.0], {"x": [0]}).mean()
@@ -42,7 +50,7 @@ class RuntimeFile(NamedTuple):
 
 
 INTERPRETER = RuntimeFile(
-    "python.wasm", "1d167cc4e1765e83a2a879c2b6dc8b7e0bd2d4eb2ebb69e109b0adb42ddc402a"
+    "python.wasm", "92db76c93e09097a39e1b8d62a588d7d904072cd913c2c4fb400f50bea2c8d7c"
 )
 LIBRARIES = (
     RuntimeFile(

@@ -1,0 +1,82 @@
+"""Converts `int64` to `intp` for the Cython functions that assume the two to be one type.
+
+Cython converts no buffer, so an omission here raises an error and gives no wrong value. These
+functions run in the sandbox. Any edit changes users' hashes.
+"""
+
+import _imp
+import sys
+from types import ModuleType, SimpleNamespace
+from typing import Any
+
+import numpy as np
+
+from hashfold.functions.wrapping import wrap_attribute
+
+# By module of `pandas._libs` and by function, the parameters that are read as `intp`.
+PANDAS_PARAMETERS = {
+    "algos": {"groupsort_indexer": ["index"]},
+    "internals": {
+        "get_concat_blkno_indexers": ["blknos_list"],
+        "update_blklocs_and_blknos": ["blklocs", "blknos"],
+    },
+    "join": {
+        "ffill_indexer": ["indexer"],
+        "full_outer_join": ["left", "right"],
+        "inner_join": ["left", "right"],
+        "left_outer_join": ["left", "right"],
+    },
+    "lib": {
+        "count_level_2d": ["labels"],
+        "generate_slices": ["labels"],
+        "get_level_sorter": ["starts"],
+        "get_reverse_indexer": ["indexer"],
+        "indices_fast": ["index"],
+        "maybe_indices_to_slice": ["indices"],
+    },
+}
+
+
+def narrow_indexes(value: Any) -> Any:
+    """The cast checks the range."""
+    if isinstance(value, list):
+        return list(map(narrow_indexes, value))
+    is_wide = isinstance(value, np.ndarray) and value.dtype == np.int64
+    return value.astype(np.intp) if is_wide else value
+
+
+class NarrowingFunction:
+    def __init__(self, function: Any, parameter_names: list[str]) -> None:
+        self._function, self._names = function, parameter_names
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._function, name)
+
+    def __call__(self, *arguments: Any, **options: Any) -> Any:
+        pairs = zip(self._function.__code__.co_varnames[: len(arguments)], arguments, strict=True)
+        values = [narrow_indexes(value) if name in self._names else value for name, value in pairs]
+        options |= {name: narrow_indexes(options[name]) for name in self._names if name in options}
+        return self._function(*values, **options)
+
+
+def wrap_initialization(original: Any) -> Any:
+    """scikit-learn is imported on demand. Its sampler allocates `dtype=int` for a `long` buffer."""
+
+    def initialize_module(module: ModuleType) -> Any:
+        result = original(module)
+        if module.__name__ == "sklearn.utils._random":
+            members = vars(np) | {"empty": lambda shape, dtype: np.empty(shape, np.intp)}
+            vars(module)["np"] = SimpleNamespace(**members)
+        return result
+
+    return initialize_module
+
+
+def install_narrowing() -> None:
+    names = vars(sys.modules["pandas._libs.groupby"])
+    reductions = {name: ["labels"] for name in names if name.startswith("group_")}
+    for module_name, functions in (PANDAS_PARAMETERS | {"groupby": reductions}).items():
+        members = vars(sys.modules[f"pandas._libs.{module_name}"])
+        for name, parameter_names in functions.items():
+            members[name] = NarrowingFunction(members[name], parameter_names)
+    wrap_attribute(_imp, "exec_builtin", wrap_initialization)

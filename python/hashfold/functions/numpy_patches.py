@@ -1,0 +1,146 @@
+"""Patches the compiled NumPy of the pinned 32-bit module, so that its default integer has 64 bits.
+
+Unpatched, C's `long` is the default integer, `int32` and the index type `intp`. The patches make
+the first `long long` and the second `int`. Only indexes remain `long`: NumPy accepts `int64`
+wherever it needs one, and checks the range. Every byte here affects the interpreter's hash.
+"""
+
+import io
+
+from hashfold.errors import HashfoldError
+from hashfold.functions.wasm import (
+    CALL,
+    CODE,
+    DATA,
+    DROP,
+    END,
+    I32_CONST,
+    IMPORT_COUNT,
+    PROC_EXIT,
+    add_length,
+    append_function,
+    call_function,
+    encode_integer,
+    push_constant,
+    read_integer,
+)
+
+# NumPy's type numbers.
+INT, UINT, LONG, ULONG, LONGLONG, ULONGLONG = range(5, 11)
+
+# Function indexes, by the names in the module's name section.
+CAN_CAST_ARRAY_TO, FROM_ARRAY, ARRAY_ASTYPE = 10478, 10421, 10349
+DISCOVER_DESCRIPTOR_FROM_PYLONG, INT_DEFAULT_DESCRIPTOR, INT_COMMON_DTYPE = 10452, 10453, 10454
+ARANGE_OBJ, CONVERT_FROM_ANY, DESCR_FROM_TYPE, MULTIARRAY_UMATH_EXEC = 10438, 10564, 10685, 12717
+UFUNC_GENERIC_FASTCALL, REDUCELIKE_PROMOTE_AND_RESOLVE = 13878, 13920
+GIL_ERROR, EVAL_GET_FRAME, TRACEBACK_HERE, ERR_PRINT = 13740, 3790, 5092, 4800
+# The four variants each of `_cast_ulonglong_to_long` and `_cast_longlong_to_long`.
+CASTS_TO_LONG = (*range(9055, 9059), *range(9415, 9419))
+
+# Addresses of `PyLong_Type`, `PyArray_IntpDType` and `PyArray_Int64DType`.
+PYTHON_INT_ADDRESS, INTP_DTYPE_ADDRESS, INT64_DTYPE_ADDRESS = 26106228, 27642972, 27642964
+
+GET_LOCAL, I32_AND, I32_OR = b"\x20", b"\x71", b"\x72"
+I32_EQ, I32_NE, I32_LE_U, I32_GE_S = b"\x46", b"\x47", b"\x4d", b"\x4e"
+# Loads of an array's `descr`, a descriptor's `type_num`, and the `flags` of a cast's context.
+LOAD_DESCRIPTOR, LOAD_TYPE_NUMBER, LOAD_FLAGS = b"\x28\2\x1c", b"\x28\2\x10", b"\x2d\0\x10"
+SAFE_CASTING, SAME_VALUE_FLAG = 2, 1
+NARROWING_MESSAGE = b"an index exceeds the runtime's 32-bit intp"
+
+
+def encode_relocation(value: int) -> bytes:
+    """The linker pads an address or a function index to five bytes."""
+    return bytes((value >> shift & 127) | (128 if shift < 28 else 0) for shift in range(0, 35, 7))
+
+
+def replace_bytes(contents: bytes, old: bytes, new: bytes, expected_count: int = 1) -> bytes:
+    if (count := contents.count(old)) != expected_count:
+        raise HashfoldError(f"the runtime has {old!r} {count} times, expected {expected_count}")
+    return contents.replace(old, new)
+
+
+def append_cast_rule(sections: dict[int, bytes]) -> int:
+    """Adds a `PyArray_CanCastArrayTo(array, descr, casting)` for which int64 to intp is safe."""
+    array, descriptor, casting = (GET_LOCAL + bytes([index]) for index in range(3))
+    body = b"\0" + array + LOAD_DESCRIPTOR + LOAD_TYPE_NUMBER + push_constant(LONGLONG) + I32_EQ
+    body += descriptor + LOAD_TYPE_NUMBER + push_constant(LONG) + I32_EQ + I32_AND
+    body += casting + push_constant(SAFE_CASTING) + I32_GE_S + I32_AND
+    body += array + descriptor + casting + call_function(CAN_CAST_ARRAY_TO) + I32_OR + END
+    return append_function(sections, b"\x60\3\x7f\x7f\x7f\1\x7f", body)
+
+
+def append_fatal_error(sections: dict[int, bytes]) -> int:
+    """Adds an `npy_gil_error(type, format, arguments)` that prints the exception and exits.
+
+    NumPy's indexing ignores a failed cast, and would go on with an uninitialized buffer.
+    """
+    body = b"\0" + b"".join(GET_LOCAL + bytes([index]) for index in range(3))
+    body += b"".join(map(call_function, (GIL_ERROR, EVAL_GET_FRAME, TRACEBACK_HERE))) + DROP
+    body += call_function(ERR_PRINT) + push_constant(1) + call_function(PROC_EXIT) + END
+    return append_function(sections, b"\x60\3\x7f\x7f\x7f\0", body)
+
+
+def patch_code(sections: dict[int, bytes]) -> None:
+    cast_rule, fatal_error = append_cast_rule(sections), append_fatal_error(sections)
+    stream = io.BytesIO(sections[CODE])
+    bodies = [stream.read(read_integer(stream)) for _ in range(read_integer(stream))]
+
+    def patch_function(index: int, old: bytes, new: bytes, expected_count: int = 1) -> None:
+        index -= IMPORT_COUNT
+        bodies[index] = replace_bytes(bodies[index], old, new, expected_count)
+
+    # The types of Python integers, `dtype=int`, `arange`, sums of booleans, and `bool + int`.
+    narrow, wide = push_constant(LONG), push_constant(LONGLONG)
+    patch_function(DISCOVER_DESCRIPTOR_FROM_PYLONG, narrow, wide, expected_count=2)
+    for index in (
+        INT_DEFAULT_DESCRIPTOR,
+        CONVERT_FROM_ANY,
+        ARANGE_OBJ,
+        REDUCELIKE_PROMOTE_AND_RESOLVE,
+    ):
+        patch_function(index, narrow, wide)
+    patch_function(
+        INT_COMMON_DTYPE,
+        encode_relocation(INTP_DTYPE_ADDRESS),
+        encode_relocation(INT64_DTYPE_ADDRESS),
+        expected_count=2,
+    )
+    # The array that stands for a Python integer when a ufunc selects its loop.
+    call = CALL + encode_relocation(DESCR_FROM_TYPE)
+    patch_function(MULTIARRAY_UMATH_EXEC, narrow + call, wide + call)
+    # Sums and products promote every integer type whose item size is at most 7.
+    patch_function(
+        REDUCELIKE_PROMOTE_AND_RESOLVE, push_constant(3) + I32_LE_U, push_constant(7) + I32_LE_U
+    )
+    # Skips the fast path of unary ufuncs, which converts a Python integer to `long`.
+    python_int = I32_CONST + encode_relocation(PYTHON_INT_ADDRESS)
+    patch_function(UFUNC_GENERIC_FASTCALL, python_int + I32_NE, python_int + I32_OR)
+    for index in (FROM_ARRAY, ARRAY_ASTYPE):
+        patch_function(index, CALL + encode_relocation(CAN_CAST_ARRAY_TO), call_function(cast_rule))
+    # These casts always take the branch of `casting="same_value"`.
+    flag_test = LOAD_FLAGS + push_constant(SAME_VALUE_FLAG)
+    for index in CASTS_TO_LONG:
+        patch_function(index, flag_test + I32_AND, flag_test + I32_OR)
+        patch_function(index, CALL + encode_relocation(GIL_ERROR), call_function(fatal_error))
+    sections[CODE] = encode_integer(len(bodies)) + b"".join(map(add_length, bodies))
+
+
+def patch_data(sections: dict[int, bytes]) -> None:
+    # The types of "i1" to "u8", for type strings and for DLPack.
+    old, new = (
+        bytes([1, 3, signed, 9, 2, 4, unsigned, 10])
+        for signed, unsigned in [(LONG, ULONG), (INT, UINT)]
+    )
+    data = replace_bytes(sections[DATA], old, new, expected_count=2)
+    # The type of a sum or product, by the operand's type number.
+    old, new = (bytes(pair * 5)[:9] for pair in [(ULONG, LONG), (ULONGLONG, LONGLONG)])
+    data = replace_bytes(data, old, new)
+    for source in (b"longlong", b"ulonglong"):
+        old = b"could not cast 'same_value' %b to long\0" % source
+        data = replace_bytes(data, old, NARROWING_MESSAGE.ljust(len(old), b"\0"))
+    sections[DATA] = data
+
+
+def patch_numpy(sections: dict[int, bytes]) -> None:
+    patch_code(sections)
+    patch_data(sections)
