@@ -233,13 +233,16 @@ def test_tree_is_written_whole(lazy: xr.Dataset, tmp_path: Path, store: str, met
 
 @pytest.mark.parametrize("options", [{"mode": "w"}, {"mode": "w", "group": "night"}])
 def test_failed_encoding_step_keeps_earlier_store(
-    lazy: xr.Dataset, store: str, options: Any
+    lazy: xr.Dataset, store: str, options: Any, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     lazy.to_zarr(store, **options)
     files = read_files(store)
-    with pytest.raises(hashfold.StepFailedError):
-        lazy.where(lazy.tas > 0).to_zarr(store, encoding={"tas": {"dtype": "int64"}}, **options)
-    assert read_files(store) == files
+    for error_type in (hashfold.InvalidInputError, hashfold.StepFailedError):
+        with pytest.raises(error_type):
+            lazy.where(lazy.tas > 0).to_zarr(store, encoding={"tas": {"dtype": "int64"}}, **options)
+        assert read_files(store) == files
+        # Without the check, the step that encodes the chunk fails.
+        monkeypatch.setattr("hashfold.arrays.output.round_trip.is_true_on_cluster", lambda _: True)
 
 
 @pytest.mark.parametrize("is_permanent", [False, True])

@@ -100,9 +100,10 @@ def test_streamed_missing_value_is_refused_by_a_boolean_array(
         with pytest.raises(hashfold.InvalidInputError, match=r"(?s)stored as bool.*nan.*'tas'"):
             write_output(incomplete, tmp_path, "zarr", **options)
         assert load_output(tmp_path, "zarr").tas.values.tolist() == [True, False, False]
-    for complete in (data, open_values(tmp_path, [0, 1, 1])):
-        write_output(complete, tmp_path, "zarr", **options)
-        assert load_output(tmp_path, "zarr").tas.values[-3:].tolist() == [False, True, True]
+    with pytest.raises(hashfold.InvalidInputError, match=r"stored as bool.*inf.*'tas'"):
+        write_output(data, tmp_path, "zarr", **options)
+    write_output(open_values(tmp_path, [0, 1, 1]), tmp_path, "zarr", **options)
+    assert load_output(tmp_path, "zarr").tas.values[-3:].tolist() == [False, True, True]
 
 
 @pytest.mark.parametrize("engine", ["zarr", "netcdf4"])
@@ -309,7 +310,8 @@ def test_zarr_variable_keeps_units_that_a_write_does_not_outdate(tmp_path: Path)
     write_output(assign_units(data, tas="K", x="m"), tmp_path, "zarr")
     write_output(data, tmp_path, "zarr", mode="a")
     write_output(assign_units(data, tas="kelvin"), tmp_path, "zarr", mode="a")
-    write_output(assign_units(data.rename(tas="pr"), x="km"), tmp_path, "zarr", mode="a")
+    with pytest.raises(hashfold.InvalidInputError, match="'x' differs"):
+        write_output(assign_units(data.rename(tas="pr"), x="km"), tmp_path, "zarr", mode="a")
     stored = load_output(tmp_path, "zarr")
     assert (stored.tas.units, stored.x.units) == ("K", "m")
     xr.testing.assert_equal(stored.tas, data.tas.compute())

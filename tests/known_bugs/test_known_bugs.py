@@ -20,10 +20,7 @@ TIMEOUT_S = 420
 SHUTDOWN_TIMEOUT_S = 30
 LIBRARY_SUFFIXES = ("_library", "s3_server", "network_namespace", "workload")
 # These show their bugs every time. The others depend on timing or on the machine, and may pass.
-DETERMINISTIC_SCRIPTS = {
-    "lost-zarr-chunk-reads-as-zero",
-    "skipped-netcdf-values-read-as-data",
-}
+DETERMINISTIC_SCRIPTS: set[str] = set()
 
 
 class BugShownError(Exception):

@@ -1,14 +1,13 @@
-"""Checks a write to existing Zarr arrays, which xarray makes even if it corrupts the store."""
+"""Keeps the lengths of a Zarr store's arrays equal, and its labels distinct, in an append."""
 
 from collections.abc import Collection, Hashable, Mapping
 from typing import Any
 
-import cftime
-import numpy as np
 import xarray as xr
 from xarray import conventions
 
-from hashfold.arrays.combining import find_calendar, is_numbering, normalize_attribute
+from hashfold.arrays.combining import is_numbering
+from hashfold.arrays.output.encodings import get_calendar
 from hashfold.errors import InvalidInputError
 
 
@@ -37,33 +36,6 @@ def read_counterparts(
         | read_variables(store, number_names, decode_times=False)
         | read_variables(store, object_names, xr.coders.CFDatetimeCoder(use_cftime=True))
     )
-
-
-def describe_time_encoding(attributes: Mapping[Any, Any]) -> Any:
-    """Equal for attributes that give equal numbers the same dates."""
-    units, calendar = str(attributes["units"]), find_calendar(attributes)
-    try:
-        return calendar, cftime.num2date([0, 1], units, calendar or "standard").tolist()
-    except ValueError:
-        return calendar, normalize_attribute(units)
-
-
-def check_undecoded_times(store: Any, variables: Mapping[Hashable, xr.Variable]) -> None:
-    """xarray writes numbers as they are, and the array keeps its own units and calendar."""
-    for name in store.array_keys():
-        new = variables.get(name)
-        if new is not None and new.dtype.kind in "iuf" and " since " in str(new.attrs.get("units")):
-            stored = store.open_store_variable(name).attrs
-            if "units" in stored and describe_time_encoding(stored) != describe_time_encoding(
-                new.attrs
-            ):
-                first, second = (
-                    f"{item['units']} ({find_calendar(item)})" for item in (stored, new.attrs)
-                )
-                raise InvalidInputError(
-                    f"variable {name!r} counts {first} in the store, but {second} in the new "
-                    "data; decode its times before writing it"
-                )
 
 
 def round_to_encoding(new: xr.Variable, stored: xr.Variable) -> xr.Variable:
@@ -106,80 +78,19 @@ def remove_incomplete_append(
         store.members[name].resize(tuple((dict(item.sizes) | {dim: start}).values()))
 
 
-def get_calendar(variable: xr.Variable) -> str | None:
-    """Of decoded times. NumPy's times and the standard calendar agree on all common dates."""
-    if variable.dtype.kind != "O" or variable.size == 0:
-        return "standard" if variable.dtype.kind == "M" else None
-    calendar = getattr(variable[(0,) * variable.ndim].values.item(), "calendar", None)
-    return "standard" if calendar == "proleptic_gregorian" else calendar
-
-
-def are_indexes_close(stored: xr.Variable, new: xr.Variable) -> bool:
-    labels, new_labels = stored.to_index(), new.to_index()
-    if labels.equals(new_labels):
-        return True
-    is_float = stored.dtype.kind == new.dtype.kind == "f"
-    steps = np.abs(np.diff(stored.values)) if is_float and stored.size > 1 else np.zeros(1)
-    return is_float and np.allclose(labels, new_labels, rtol=1e-6, atol=steps.min() / 100)
-
-
-def are_coordinates_close(stored: xr.Variable, new: xr.Variable) -> bool:
-    is_equal = bool(stored.equals(new))
-    if not is_equal and stored.dtype.kind == new.dtype.kind == "f":
-        tolerance = 1e-6 * np.abs(stored.values).max(where=np.isfinite(stored.values), initial=0)
-        is_equal = np.allclose(stored, new, rtol=0, atol=tolerance, equal_nan=True)
-    return is_equal
-
-
-def check_appended_variable(
-    name: Hashable, stored: xr.Variable, new: xr.Variable, dim: Hashable
-) -> None:
-    properties = {
-        "units": [item.attrs.get("units") for item in (stored, new)],
-        "calendar": [get_calendar(item) for item in (stored, new)],
-    }
-    # `check_undecoded_times` compares these.
-    if " since " in str(new.attrs.get("units")):
-        del properties["units"]
-    for key, (first, second) in properties.items():
-        if first and second and normalize_attribute(first) != normalize_attribute(second):
-            raise InvalidInputError(
-                f"variable {name!r} has {key} {first} in the store, but {second} in the appended "
-                "data"
-            )
-    if new.dims != (name,) or stored.dims != (name,):
-        return
-    labels, new_labels = stored.to_index(), new.to_index()
-    if name == dim:
-        is_stored = new_labels.isin(labels)
-        if is_numbering(new_labels, dim):
-            is_repeated = is_stored.all() and set(labels) != set(new_labels)
-        else:
-            # Labels that repeat on either side, as the times of events do, are no keys.
-            has_keys = labels.is_unique and new_labels.is_unique
-            is_repeated = is_stored.any() if has_keys else is_stored.all()
-        if len(new_labels) and is_repeated:
-            repeated = new_labels[is_stored]
-            raise InvalidInputError(
-                f"the store already has {dim!r} from {repeated[0]} to {repeated[-1]}, so this "
-                "would append them twice; pass region='auto' instead of append_dim to replace them"
-            )
-    elif len(labels) == len(new_labels) and not are_indexes_close(stored, new):
+def check_new_labels(labels: Any, new_labels: Any, dim: Hashable) -> None:
+    is_stored = new_labels.isin(labels)
+    if is_numbering(new_labels, dim):
+        is_repeated = is_stored.all() and set(labels) != set(new_labels)
+    else:
+        # Labels that repeat on either side, as the times of events do, are no keys.
+        has_keys = labels.is_unique and new_labels.is_unique
+        is_repeated = is_stored.any() if has_keys else is_stored.all()
+    if len(new_labels) and is_repeated:
+        repeated = new_labels[is_stored]
         raise InvalidInputError(
-            f"coordinate {name!r} differs between the store and the appended data"
-        )
-
-
-def check_auxiliary_coordinate(name: Hashable, stored: xr.Variable, new: xr.Variable) -> None:
-    """xarray would overwrite it, and so relabel the earlier data."""
-    # xarray itself refuses other dimensions.
-    if dict(stored.sizes) != dict(new.sizes):
-        return
-    stored, new = stored.compute(), round_to_encoding(new.transpose(*stored.dims), stored)
-    if not are_coordinates_close(stored, new):
-        raise InvalidInputError(
-            f"coordinate {name!r} differs between the store and the appended data; give it the "
-            "appended dimension, or pass mode='a-' to keep the store's"
+            f"the store already has {dim!r} from {repeated[0]} to {repeated[-1]}, so this "
+            "would append them twice; pass region='auto' instead of append_dim to replace them"
         )
 
 
@@ -203,9 +114,7 @@ def list_static_names(
     ]
 
 
-def prepare_append(
-    store: Any, variables: Mapping[Hashable, xr.Variable], attributes: Mapping[Any, Any]
-) -> None:
+def prepare_append(store: Any, variables: Mapping[Hashable, xr.Variable]) -> None:
     dim = store._append_dim
     lengths = {
         name: item.sizes[dim] for name, item in store.get_variables().items() if dim in item.dims
@@ -222,13 +131,9 @@ def prepare_append(
         )
     if len(final_lengths) > 1:
         remove_incomplete_append(store, variables, lengths)
-    coordinate_names = list_coordinate_names(variables, attributes)
-    for name, stored in read_counterparts(store, variables).items():
-        new = variables[name]
-        check_appended_variable(name, stored, new, dim)
-        is_auxiliary = name in coordinate_names and new.dims != (name,)
-        if is_auxiliary and dim not in new.dims and store._mode != "a-":
-            check_auxiliary_coordinate(name, stored, new)
+    if dim in variables and variables[dim].dims == (dim,):
+        for stored in read_counterparts(store, {dim: variables[dim]}).values():
+            check_new_labels(stored.to_index(), variables[dim].to_index(), dim)
 
 
 def omit_ignored_variables(
@@ -243,19 +148,3 @@ def omit_ignored_variables(
         or store._append_dim in item.dims
         or item.sizes != store.open_store_variable(name).sizes
     }
-
-
-def get_time_unit(units: Any) -> str:
-    return str(units).split()[0].lower().removesuffix("s")
-
-
-def check_time_units(store: Any, encoded_variables: Mapping[Hashable, xr.Variable]) -> None:
-    """xarray encodes times in a finer unit if it must, but an existing array keeps its own."""
-    for name, stored in read_variables(store, encoded_variables).items():
-        if units := stored.encoding.get("units"):
-            new_units = encoded_variables[name].attrs.get("units") or units
-            if get_time_unit(new_units) != get_time_unit(units):
-                raise InvalidInputError(
-                    f"the store holds {name!r} as whole {units}, but the new values need "
-                    f"{new_units}; create the store with finer units in the variable's encoding"
-                )

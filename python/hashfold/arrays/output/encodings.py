@@ -8,43 +8,19 @@ import numpy as np
 import pandas as pd
 import xarray as xr
 
-from hashfold.arrays.conventions import MARKER_ATTRIBUTES, PACKING_ATTRIBUTES, find_value_dtype
-from hashfold.errors import InvalidInputError
+from hashfold.arrays.conventions import MARKER_ATTRIBUTES, PACKING_ATTRIBUTES
 
 PACKING_KEYS = (*PACKING_ATTRIBUTES, "_Unsigned")
 # With `units` and `calendar`, these determine which values an encoding can represent.
 VALUE_KEYS = ("dtype", *PACKING_KEYS, *MARKER_ATTRIBUTES)
 
 
-def compute_extremes(variable: xr.Variable) -> xr.Variable:
-    """The minimum and the maximum, unless all values are missing."""
-    values = xr.Dataset({"min": variable.min(), "max": variable.max()}).compute().to_array().values
-    return xr.Variable("extreme", values[~np.isnan(values)], variable.attrs, variable.encoding)
-
-
-def check_integer_cast(source: xr.Variable, cast: xr.Variable) -> None:
-    """`source` is masked and packed. NumPy casts NaN, or a value out of range, to any integer."""
-    values, integers = source.values, cast.values
-    if cast.dtype.kind == "b":
-        is_wrong = np.isnan(values)
-    else:
-        dtype = find_value_dtype(cast.dtype, source.encoding | source.attrs)
-        rounded = np.round(values)
-        is_wrong = (integers != rounded) & (integers.astype(dtype, copy=False) != rounded)
-    if not is_wrong.any():
-        return
-    markers = [item for key in MARKER_ATTRIBUTES for item in np.ravel(source.attrs.get(key, []))]
-    # xarray decodes this integer as NaT.
-    if " since " in str(source.attrs.get("units")) or "timedelta" in str(source.attrs.get("dtype")):
-        markers.append(np.iinfo(np.int64).min)
-    is_wrong &= ~np.isin(np.where(np.isfinite(values), values, integers), markers)
-    if is_wrong.any():
-        # xarray adds the variable's name.
-        raise InvalidInputError(
-            f"a variable is stored as {cast.dtype}, which cannot represent its encoded "
-            f"value {values[is_wrong][0]}; create the output with a wider dtype, or with a "
-            "_FillValue for missing values, in the variable's encoding"
-        )
+def get_calendar(variable: xr.Variable) -> str | None:
+    """Of decoded times. NumPy's times and the standard calendar agree on all common dates."""
+    if variable.dtype.kind != "O" or variable.size == 0:
+        return "standard" if variable.dtype.kind == "M" else None
+    calendar = getattr(variable[(0,) * variable.ndim].values.item(), "calendar", None)
+    return "standard" if calendar == "proleptic_gregorian" else calendar
 
 
 def adopt_stored_encoding(new: xr.Variable, stored: xr.Variable) -> xr.Variable:
@@ -68,9 +44,10 @@ def adopt_stored_encoding(new: xr.Variable, stored: xr.Variable) -> xr.Variable:
     return new
 
 
-def create_time_coder(variable: xr.Variable) -> xr.coders.CFDatetimeCoder:
-    """It decodes times to objects if `variable` has objects."""
-    return xr.coders.CFDatetimeCoder(use_cftime=variable.dtype.kind == "O" or None)
+def create_time_coder(dtype: np.dtype[Any]) -> xr.coders.CFDatetimeCoder:
+    """It decodes times to `dtype`, if that is a type of times or objects."""
+    unit: Any = np.datetime_data(dtype)[0] if dtype.kind == "M" else "ns"
+    return xr.coders.CFDatetimeCoder(use_cftime=dtype.kind == "O" or None, time_unit=unit)
 
 
 def apply_encoding(variable: xr.Variable, encoding: Mapping[Any, Any]) -> xr.Variable:
@@ -82,7 +59,7 @@ def apply_encoding(variable: xr.Variable, encoding: Mapping[Any, Any]) -> xr.Var
             None,
             xr.conventions.encode_cf_variable(plain),
             concat_characters=False,
-            decode_times=variable.dtype.kind in "MO" and create_time_coder(variable),
+            decode_times=variable.dtype.kind in "MO" and create_time_coder(variable.dtype),
             decode_timedelta=variable.dtype.kind == "m",
         ).load()
 

@@ -1,14 +1,54 @@
-"""Checks a write that overwrites the coordinates of stored variables that it does not replace."""
+"""Checks that a write's values get their own units and labels, and that others keep theirs."""
 
 import contextlib
-from collections.abc import Callable, Hashable, Iterable, Mapping
+from collections.abc import Collection, Hashable, Mapping
+from dataclasses import dataclass, field
+from pathlib import PurePosixPath
+from typing import Any
 
+import cftime
+import numpy as np
 import xarray as xr
 
-from hashfold.arrays.combining import differs_by_rounding, normalize_attribute
-from hashfold.arrays.output import appending
-from hashfold.arrays.output.encodings import apply_encoding, create_time_coder
+from hashfold.arrays.combining import differs_by_rounding, find_calendar, normalize_attribute
+from hashfold.arrays.conventions import PACKING_ATTRIBUTES
+from hashfold.arrays.output.appending import list_coordinate_names
+from hashfold.arrays.output.encodings import apply_encoding, create_time_coder, get_calendar
+from hashfold.arrays.output.groups import StoredGroup
 from hashfold.errors import InvalidInputError
+
+# Of labels that may have passed through `float32`.
+LABEL_TOLERANCE = 1e-6
+
+
+def describe_time_encoding(attributes: Mapping[Any, Any]) -> Any:
+    """Equal for attributes that give equal numbers the same dates."""
+    units, calendar = str(attributes["units"]), find_calendar(attributes)
+    try:
+        return calendar, cftime.num2date([0, 1], units, calendar or "standard").tolist()
+    except ValueError:
+        return calendar, normalize_attribute(units)
+
+
+def has_same_units(stored: Mapping[Any, Any], new: Mapping[Any, Any]) -> bool:
+    """Compares attributes. Absent units are compatible with any."""
+    units = [str(item.get("units", "")) for item in (stored, new)]
+    if all(" since " in item for item in units):
+        return bool(describe_time_encoding(stored) == describe_time_encoding(new))
+    return not all(units) or normalize_attribute(units[0]) == normalize_attribute(units[1])
+
+
+def are_labels_close(stored: xr.Variable, new: xr.Variable, is_index: bool) -> bool:
+    if stored.shape != new.shape or not stored.dtype.kind == new.dtype.kind == "f":
+        return bool(stored.equals(new))
+    values = stored.values
+    tolerance = LABEL_TOLERANCE * np.abs(values).max(where=np.isfinite(values), initial=0)
+    # The magnitude of a time depends on its reference date.
+    if " since " in str(stored.attrs.get("units")):
+        tolerance *= LABEL_TOLERANCE
+    if is_index and values.size > 1 and np.isfinite(step := np.abs(np.diff(values)).min()):
+        tolerance = min(tolerance + step / 100, step / 4)
+    return np.allclose(values, new.values, rtol=0, atol=tolerance, equal_nan=True)
 
 
 def decode_labels(
@@ -28,95 +68,109 @@ def has_same_labels(raw: xr.Variable, new: xr.Variable, is_index: bool) -> bool:
     """Whether `new` equals the undecoded stored coordinate `raw`, up to rounding."""
     decodes_times = new.dtype.kind in "MO" or (
         all(" since " in str(item.attrs.get("units")) for item in (raw, new))
-        and appending.describe_time_encoding(raw.attrs)
-        != appending.describe_time_encoding(new.attrs)
+        and not has_same_units(raw.attrs, new.attrs)
     )
-    time_coder = decodes_times and create_time_coder(new)
+    if new.dtype.kind in "iuf" and not (decodes_times or has_same_units(raw.attrs, new.attrs)):
+        return False
+    time_coder = decodes_times and create_time_coder(new.dtype)
     # Labels that cannot be converted to each other's type differ.
     with contextlib.suppress(InvalidInputError, OverflowError, TypeError, ValueError):
         stored = decode_labels(raw, time_coder, new)
         if new.dtype.kind in "iuf":
             new = decode_labels(new, time_coder, new)
         new = new.to_base_variable().transpose(*stored.dims).compute()
-        are_close = appending.are_indexes_close if is_index else appending.are_coordinates_close
-        if are_close(stored, new) or stored.equals(apply_encoding(new, stored.encoding)):
+        is_rounded = raw.dtype.kind == "f" or raw.attrs.keys() & PACKING_ATTRIBUTES
+        if are_labels_close(stored, new, is_index) or (
+            is_rounded and stored.equals(apply_encoding(new, stored.encoding))
+        ):
             return True
         # Floating-point times decode with errors that depend on their reference date.
-        if stored.shape == new.shape and appending.get_calendar(stored):
+        if stored.shape == new.shape and get_calendar(stored):
             return differs_by_rounding(new.values.ravel(), stored.values.ravel())
     return False
 
 
-def open_variables(
-    names: Iterable[str], open_variable: Callable[[str], xr.Variable]
-) -> dict[Hashable, xr.Variable]:
-    """Omits other programs' arrays that xarray cannot open, since no coordinate labels them."""
-    variables: dict[Hashable, xr.Variable] = {}
-    for name in names:
-        with contextlib.suppress(KeyError, TypeError, ValueError):
-            variables[name] = open_variable(name)
-    return variables
+def list_label_names(variable: xr.Variable, group: StoredGroup) -> set[Hashable]:
+    """The names of the coordinates of the stored `variable`, and of their bounds."""
+    names = {*variable.dims, *list_coordinate_names({}, variable.attrs)}
+    return names | {
+        group.variables[name].attrs.get("bounds") for name in names & {*group.variables}
+    }
 
 
-def find_kept_owners(
-    stored: Mapping[Hashable, xr.Variable], variables: Mapping[Hashable, xr.Variable]
-) -> dict[Hashable, list[Hashable]]:
-    """By coordinate, the data variables in `stored` that a write of `variables` leaves."""
-    auxiliary_names = appending.list_coordinate_names(stored, {})
-    bounds_names = {str(item.attrs.get("bounds")) for item in stored.values()}
-    owners: dict[Hashable, list[Hashable]] = {}
-    for owner, item in stored.items():
-        is_data = item.dims[:1] != (owner,) and owner not in auxiliary_names | bounds_names
-        if is_data and owner not in variables:
-            for name in {*item.dims, *appending.list_coordinate_names({}, item.attrs)}:
-                owners.setdefault(name, []).append(owner)
-    return owners
+@dataclass
+class LabelCheck:
+    """A write to one group, described without its mode or format."""
 
+    group: StoredGroup
+    variables: Mapping[Hashable, xr.Variable]
+    # The variables in any group that the call replaces throughout `region`.
+    replaced_paths: Collection[PurePosixPath]
+    replaces_units: bool
+    region: Mapping[Any, slice] = field(default_factory=dict)
+    append_dim: Hashable | None = None
+    # Coordinates of `variables` that xarray does not write.
+    omitted_indexes: Mapping[Hashable, xr.Variable] = field(default_factory=dict)
 
-def check_shared_coordinates(
-    stored: Mapping[Hashable, xr.Variable],
-    variables: Mapping[Hashable, xr.Variable],
-    has_values: Callable[[Hashable], bool] = lambda _: True,
-) -> None:
-    """`stored` has the output's variables, undecoded. `has_values` is false for a template's."""
-    owners = find_kept_owners(stored, variables)
-    for name, new in variables.items():
-        if name not in owners or name not in stored:
-            continue
-        if not has_same_labels(stored[name], new, new.dims == (name,)) and (
-            relabeled_names := list(filter(has_values, owners[name]))
-        ):
+    def _list_kept_variables(self, label_name: Hashable, is_index: bool) -> list[str]:
+        """Those that have the coordinate `label_name`, and values that the write leaves."""
+        groups = self.group.iterate_inheriting_groups(label_name) if is_index else [self.group]
+        return [
+            str(path.relative_to(self.group.path))
+            for group in groups
+            for name, variable in group.variables.items()
+            if name != label_name and (path := group.path / str(name)) not in self.replaced_paths
+            if label_name in list_label_names(variable, group) and variable.dims[:1] != (name,)
+            if group.has_values(name, self.region)
+        ]
+
+    def _check_coordinate(self, name: Hashable, new: xr.Variable) -> None:
+        is_index = new.dims == (name,)
+        raw = self.group.find_index(name) if is_index else self.group.variables.get(name)
+        if raw is None:
+            return
+        raw = raw.isel(self.region, missing_dims="ignore")
+        # A group may have its own dimension of an ancestor's name.
+        is_unrelated = name not in self.group.variables and raw.shape[:1] != new.shape
+        if is_unrelated or has_same_labels(raw, new, is_index):
+            return
+        if name in self.omitted_indexes:
+            effect = "store the new values under other labels"
+        elif not is_index and raw.isnull().all():
+            return
+        elif kept_names := self._list_kept_variables(name, is_index):
+            effect = f"relabel the stored variables {kept_names}"
+        else:
+            return
+        raise InvalidInputError(
+            f"coordinate {name!r} differs between the output and the new data, so this would "
+            f"{effect}; align the new data with the output, rename or drop the coordinate, or "
+            "write to another group"
+        )
+
+    def _check_units(self, name: Hashable, new: xr.Variable) -> None:
+        stored = self.group.variables[name].attrs
+        if new.dtype.kind not in "biufc" or has_same_units(stored, new.attrs):
+            return
+        is_time = " since " in str(stored["units"]) + str(new.attrs["units"])
+        # A Zarr array keeps its calendar, and its bounds keep their units.
+        if not self.replaces_units or (is_time and self.group.is_zarr):
+            first, second = (
+                f"{item['units']} ({find_calendar(item)})" if is_time else item["units"]
+                for item in (stored, new.attrs)
+            )
             raise InvalidInputError(
-                f"coordinate {name!r} differs between the output and the new data, so this would "
-                f"relabel the stored variables {relabeled_names}; align the new data with the "
-                "output, rename the coordinate, or write to another group"
+                f"variable {name!r} {'counts' if is_time else 'has units'} {first} in the store, "
+                f"but {second} in the new data; {'decode' if is_time else 'convert'} it first"
             )
 
-
-def find_changed_units(
-    stored: Mapping[Hashable, xr.Variable], variables: Mapping[Hashable, xr.Variable]
-) -> dict[Hashable, str]:
-    """The new `units` of the arrays in `stored` that the encoded `variables` replace."""
-    changed_units = {}
-    # A coordinate's units also apply to the variables that the write leaves.
-    for name in (stored.keys() & variables.keys()) - find_kept_owners(stored, variables).keys():
-        earlier, new = (item[name].attrs.get("units") for item in (stored, variables))
-        # Times are written in the stored units and calendar.
-        if earlier is None or new is None or " since " in str(new):
-            continue
-        if normalize_attribute(str(earlier)) != normalize_attribute(str(new)):
-            changed_units[name] = str(new)
-    return changed_units
-
-
-def select_unchanged_times(
-    stored: Mapping[Hashable, xr.Variable], variables: Mapping[Hashable, xr.Variable]
-) -> dict[Hashable, xr.Variable]:
-    """As they are stored. New units in NetCDF would also apply to the bounds that a write keeps."""
-    kept_names = stored.keys() - variables.keys()
-    return {
-        name: xr.Variable(raw.dims, raw.values, new.attrs | raw.attrs)
-        for name, raw in stored.items()
-        if str(raw.attrs.get("bounds")) in kept_names and (new := variables.get(name)) is not None
-        if " since " in str(raw.attrs.get("units")) and has_same_labels(raw, new, is_index=False)
-    }
+    def check_labels(self) -> None:
+        label_names = set[Hashable](self.omitted_indexes).union(
+            *(list_label_names(item, self.group) for item in self.group.variables.values())
+        )
+        for name, new in {**self.variables, **self.omitted_indexes}.items():
+            if self.append_dim not in new.dims and (name in label_names or new.dims == (name,)):
+                self._check_coordinate(name, new)
+        for name, new in self.variables.items():
+            if name in self.group.variables:
+                self._check_units(name, new)

@@ -1,26 +1,52 @@
-"""Checks the values and labels that xarray's writers are about to store."""
+"""Runs one check on every write: the output decodes to the values and labels that were given.
 
-from collections.abc import Mapping
+All of xarray's writers pass each group to the `store` method of a backend, which encodes all
+variables before it writes any. `relabeling` checks the former's arguments, and `round_trip` the
+encoded values.
+"""
+
+from collections.abc import Collection, Hashable, Mapping
 from contextvars import ContextVar
-from typing import Any
+from pathlib import PurePosixPath
+from typing import Any, NamedTuple
 
 import numpy as np
 import xarray as xr
-from xarray.coding.variables import NonStringCoder
+from xarray.backends.common import AbstractWritableDataStore, WritableCFDataStore
 
-from hashfold.arrays.output import appending, encodings, relabeling, zarr_output
-from hashfold.arrays.output.computing import compute_on_cluster
-from hashfold.arrays.results import (
-    COMPUTATION_ATTRIBUTE,
-)
-from hashfold.arrays.xarray_hooks import Original, install_hook, is_lazy
-from hashfold.errors import StepFailedError
+from hashfold.arrays.output import appending, encodings, zarr_output
+from hashfold.arrays.output.groups import StoredGroup, decode_attributes, inherit_time_attributes
+from hashfold.arrays.output.relabeling import LabelCheck, has_same_labels, has_same_units
+from hashfold.arrays.output.round_trip import RoundTrip
+from hashfold.arrays.results import COMPUTATION_ATTRIBUTE
+from hashfold.arrays.storage import set_variable
+from hashfold.arrays.xarray_hooks import Original, install_hook
+from hashfold.errors import InvalidInputError
+
+Variables = Mapping[Hashable, xr.Variable]
 
 # The keys of an encoding that round values.
 ROUNDING_KEYS = {"add_offset", "least_significant_digit", "scale_factor", "significant_digits"}
 
 # Set while a hook runs xarray's writer, which may call another hooked one.
 is_staged: ContextVar[bool] = ContextVar("is_staged", default=False)
+
+
+class EncodingContext(NamedTuple):
+    stored: Variables
+    requested_encodings: Mapping[Hashable, Mapping[Any, Any]]
+
+
+# Set during a checked call of a backend's `store`.
+_encoding_context: ContextVar[EncodingContext | None] = ContextVar("encoding_context", default=None)
+# The paths of the variables of the `DataTree` that is being written.
+_tree_paths: ContextVar[Collection[PurePosixPath]] = ContextVar("tree_paths", default=())
+# The indexes that xarray has just dropped from the dataset of a region write.
+_region_indexes: ContextVar[Variables | None] = ContextVar("region_indexes", default=None)
+
+
+def is_checked() -> bool:
+    return is_staged.get() or zarr_output.current_writer.get() is not None
 
 
 def is_encoding_exact(variable: xr.Variable, encoding: Mapping[Any, Any]) -> bool:
@@ -43,114 +69,198 @@ def remove_inexact_computations(variables: Mapping[Any, xr.Variable]) -> dict[An
     return variables
 
 
-def is_true_on_cluster(condition: xr.Variable) -> bool:
-    """Downloads no result: a step fails if it converts a missing value to an integer."""
-    checked = condition.astype(np.float64).where(condition).astype(np.int8)
-    try:
-        compute_on_cluster(xr.Dataset({"range_check": checked}))
-    except StepFailedError:
-        return False
-    return True
+@install_hook("to_netcdf", xr.DataTree)
+@install_hook("to_zarr", xr.DataTree)
+def write_tree(original: Original, tree: xr.DataTree, /, *args: Any, **options: Any) -> Any:
+    """A parent's coordinate may change if the same call replaces its children's variables."""
+    paths = {
+        PurePosixPath("/", path, str(name))
+        for path, node in tree.subtree_with_keys
+        for name in node.variables
+    }
+    with set_variable(_tree_paths, paths):
+        return original(tree, *args, **options)
 
 
-def find_unsafe_values(variable: xr.Variable, dtype: np.dtype[Any]) -> xr.Variable | None:
-    """Examples of the values of the lazy `variable` that a cast to `dtype` may silently change."""
-    if dtype.kind == "b":
-        is_complete = variable.notnull().all()
-        # The download tells a missing value from another failure of the job.
-        if variable.dtype.kind != "f" or is_true_on_cluster(is_complete) or is_complete.compute():
-            return None
-        return xr.Variable("missing", [np.nan], variable.attrs, variable.encoding)
-    # A step fails on a missing integer, but wraps one that is out of range.
-    limits = np.iinfo(dtype)
-    low, high = (item.astype(np.float64).round() for item in (variable.min(), variable.max()))
-    if is_true_on_cluster((low >= float(limits.min)) & (high <= float(limits.max))):
-        return None
-    return encodings.compute_extremes(variable)
+@install_hook("_validate_and_autodetect_region", xr.backends.ZarrStore)
+def resolve_region(original: Original, store: Any, dataset: xr.Dataset) -> Any:
+    written = original(store, dataset)
+    if is_checked():
+        _region_indexes.set({k: v for k, v in dataset.variables.items() if k not in written})
+    return written
 
 
-@install_hook("encode", NonStringCoder)
-def cast_variable(original: Original, coder: Any, variable: xr.Variable, name: Any = None) -> Any:
-    """xarray encodes all variables of a group before it writes any."""
-    cast = original(coder, variable, name)
-    if (
-        (is_staged.get() or zarr_output.current_writer.get() is not None)
-        and variable.size > 0
-        and variable.dtype.kind in "iuf"
-        and cast.dtype.kind in "biu"
-        and not np.can_cast(variable.dtype, cast.dtype)
-    ):
-        if is_lazy(variable):
-            if (examples := find_unsafe_values(variable, cast.dtype)) is not None:
-                encodings.check_integer_cast(examples, original(coder, examples, name))
-        elif variable.chunks is None:
-            encodings.check_integer_cast(variable, cast)
-    return cast
+def list_replaced_paths(group: StoredGroup, variables: Variables) -> set[PurePosixPath]:
+    return {*_tree_paths.get(), *(group.path / str(name) for name in variables)}
 
 
-@install_hook("store", xr.backends.common.AbstractWritableDataStore)
+def list_requested_encodings(
+    variables: Variables, attributes: Mapping[Any, Any], explicit_names: Collection[Any]
+) -> dict[Hashable, Mapping[Any, Any]]:
+    """Omits the encodings that may come from an input file, as those of coordinates do."""
+    coordinate_names = appending.list_coordinate_names(variables, attributes)
+
+    def is_inherited(name: Hashable, variable: xr.Variable) -> bool:
+        is_from_file = bool(variable.encoding.keys() & {"original_shape", "preferred_chunks"})
+        return is_from_file or name in coordinate_names or variable.dims == (name,)
+
+    return {
+        name: {key: item.encoding[key] for key in encodings.VALUE_KEYS if key in item.encoding}
+        for name, item in variables.items()
+        if name in explicit_names or not is_inherited(name, item)
+    }
+
+
+def get_final_attributes(store: Any, encoded: xr.Variable, stored: xr.Variable | None) -> Any:
+    """A Zarr array keeps its attributes, and a NetCDF variable those that are not replaced."""
+    if stored is None or isinstance(store, xr.backends.ZarrStore):
+        return decode_attributes((encoded if stored is None else stored).attrs)
+    new = decode_attributes(encoded.attrs)
+    if not isinstance(store, xr.backends.ScipyDataStore):
+        new.pop("_FillValue", None)
+    return stored.attrs | new
+
+
+@install_hook("encode", WritableCFDataStore, xr.backends.ZarrStore)
+def encode_variables(original: Original, store: Any, variables: Variables, attributes: Any) -> Any:
+    encoded, attributes = original(store, variables, attributes)
+    if (context := _encoding_context.get()) is None:
+        return encoded, attributes
+    final_attributes = {name: dict(item.attrs) for name, item in context.stored.items()}
+    final_attributes |= {
+        name: get_final_attributes(store, item, context.stored.get(name))
+        for name, item in encoded.items()
+    }
+    inherit_time_attributes(final_attributes)
+    for name, given in variables.items():
+        dtype = context.stored.get(name, encoded[name]).dtype
+        requested = context.requested_encodings.get(name, {})
+        check = RoundTrip(name, given.attrs, dtype, final_attributes[name], requested)
+        encoded[name] = check.check_variable(given, encoded[name])
+    return encoded, attributes
+
+
+def adopt_stored_dims(name: Hashable, new: xr.Variable, stored: xr.Variable) -> xr.Variable:
+    """xarray writes to an existing NetCDF variable by axis, whatever the dimensions' names."""
+    dims = stored.dims[: new.ndim] if stored.dtype.kind == "S" else stored.dims
+    if set(dims) != set(new.dims):
+        raise InvalidInputError(
+            f"variable {name!r} has the dimensions {dims} in the output, but {new.dims} in the "
+            "new data"
+        )
+    return new if dims == new.dims else new.transpose(*dims)
+
+
+def select_unchanged_times(stored: Variables, variables: Variables) -> dict[Hashable, xr.Variable]:
+    """As they are stored. New units in NetCDF would also apply to the bounds that a write keeps."""
+    kept_names = stored.keys() - variables.keys()
+    return {
+        name: xr.Variable(raw.dims, raw.values, new.attrs | raw.attrs)
+        for name, raw in stored.items()
+        if str(raw.attrs.get("bounds")) in kept_names and (new := variables.get(name)) is not None
+        if " since " in str(raw.attrs.get("units")) and has_same_labels(raw, new, is_index=False)
+    }
+
+
+@install_hook("store", AbstractWritableDataStore)
 def store_netcdf_variables(
-    original: Original, store: Any, variables: Any, *args: Any, **options: Any
+    original: Original,
+    store: Any,
+    variables: Any,
+    attributes: Any,
+    check_encoding_set: Collection[Any] = frozenset(),
+    *args: Any,
+    **options: Any,
 ) -> None:
     """xarray keeps the attributes of an existing variable, whose computation this outdates."""
-    variables = remove_inexact_computations(variables)
-    existing = getattr(getattr(store, "ds", None), "variables", {})
-    if existing and is_staged.get():
-        stored_variables = relabeling.open_variables(
-            existing, lambda name: store.open_store_variable(name, existing[name])
-        )
-        relabeling.check_shared_coordinates(stored_variables, variables)
-        variables |= relabeling.select_unchanged_times(stored_variables, variables)
+    variables, group, context = remove_inexact_computations(variables), StoredGroup(store), None
+    if is_checked():
+        paths = list_replaced_paths(group, variables)
+        LabelCheck(group, variables, paths, replaces_units=True).check_labels()
+        variables |= select_unchanged_times(group.variables, variables)
+        requested = list_requested_encodings(variables, attributes, check_encoding_set)
+        context = EncodingContext(group.open_variables(), requested)
     for name, variable in variables.items():
-        if name not in existing:
+        if (stored := group.variables.get(name)) is None:
             continue
-        stored = store.open_store_variable(name, existing[name])
         if COMPUTATION_ATTRIBUTE in stored.attrs | variable.attrs:
             variables[name] = variable.copy(deep=False)
-            if not is_encoding_exact(variable, stored.attrs | {"dtype": stored.dtype}):
+            is_exact = is_encoding_exact(variable, stored.attrs | {"dtype": stored.dtype})
+            if not is_exact or variable.dims != stored.dims:
                 variables[name].attrs.pop(COMPUTATION_ATTRIBUTE, None)
             variables[name].attrs.setdefault(COMPUTATION_ATTRIBUTE, "")
-        if is_staged.get():
-            variables[name] = encodings.adopt_stored_encoding(variables[name], stored)
-    original(store, variables, *args, **options)
+        if context is not None:
+            transposed = adopt_stored_dims(name, variables[name], stored)
+            variables[name] = encodings.adopt_stored_encoding(transposed, stored)
+    with set_variable(_encoding_context, context):
+        original(store, variables, attributes, check_encoding_set, *args, **options)
+
+
+def describe_zarr_write(group: StoredGroup, variables: Variables) -> LabelCheck:
+    store, dim = group.store, group.store._append_dim
+    written = variables if dim is None else appending.omit_ignored_variables(store, variables)
+    omitted = {k: v for k, v in variables.items() if k not in written and v.dims == (k,)}
+    omitted.update(_region_indexes.get() or {})
+    _region_indexes.set(None)
+    paths = list_replaced_paths(group, {k: v for k, v in written.items() if dim not in v.dims})
+    region = store._write_region or {}
+    return LabelCheck(group, written, paths, replaces_units(store), region, dim, omitted)
 
 
 @install_hook("store", xr.backends.ZarrStore)
 def store_zarr_variables(
-    original: Original, store: Any, variables: Any, attributes: Any, *args: Any, **options: Any
+    original: Original,
+    store: Any,
+    variables: Any,
+    attributes: Any,
+    check_encoding_set: Collection[Any] = frozenset(),
+    *args: Any,
+    **options: Any,
 ) -> None:
-    if zarr_output.current_writer.get() is not None and store._mode != "w":
-        appending.check_undecoded_times(store, variables)
+    group, context = StoredGroup(store), None
+    stored_variables = {} if store._mode == "w" else group.variables
+    if is_checked():
+        if store._mode != "w":
+            check = describe_zarr_write(group, variables)
+            check.check_labels()
+            variables = check.variables
         if store._append_dim is not None:
-            appending.prepare_append(store, variables, attributes)
-            variables = appending.omit_ignored_variables(store, variables)
-        elif store._write_region is None:
-            relabeling.check_shared_coordinates(
-                relabeling.open_variables(store.array_keys(), store.open_store_variable),
-                variables,
-                lambda name: store.members[name].nchunks_initialized > 0,
-            )
+            appending.prepare_append(store, variables)
+        requested = list_requested_encodings(variables, attributes, check_encoding_set)
+        context = EncodingContext(stored_variables, requested)
     variables = remove_inexact_computations(variables)
-    existing_names = () if store._mode == "w" else store.array_keys()
     for name, variable in variables.items():
-        if name in existing_names and COMPUTATION_ATTRIBUTE in variable.attrs:
-            stored = store.open_store_variable(name)
+        if name in stored_variables and COMPUTATION_ATTRIBUTE in variable.attrs:
+            stored = stored_variables[name]
             if not is_encoding_exact(
                 variable, stored.encoding | stored.attrs | {"dtype": stored.dtype}
             ):
                 variables[name] = variable.copy(deep=False)
                 del variables[name].attrs[COMPUTATION_ATTRIBUTE]
-    original(store, variables, attributes, *args, **options)
+    with set_variable(_encoding_context, context):
+        original(store, variables, attributes, check_encoding_set, *args, **options)
+
+
+def replaces_units(store: Any) -> bool:
+    """Whether a write replaces whole Zarr arrays. `mode="r+"` promises to change no metadata."""
+    return store._append_dim is None and store._write_region is None and store._mode != "r+"
 
 
 def update_stored_units(store: Any, variables: Any, existing: Mapping[Any, Any]) -> None:
     """After `variables` were written to the Zarr `store`, which had the arrays `existing`."""
-    group, writer = store.zarr_group, zarr_output.current_writer.get()
-    replaces_arrays = existing and store._append_dim is None and store._write_region is None
-    # `mode="r+"` promises to change no metadata.
-    if writer is not None and replaces_arrays and store._mode != "r+":
-        stored = relabeling.open_variables(existing, store.open_store_variable)
-        for name, units in relabeling.find_changed_units(stored, variables).items():
+    if (context := _encoding_context.get()) is None or not replaces_units(store):
+        return
+    group = store.zarr_group
+    for name in existing.keys() & variables.keys() & context.stored.keys():
+        new = variables[name].attrs
+        # Times are written in the stored units and calendar.
+        if not (
+            " since " in str(new.get("units")) or has_same_units(context.stored[name].attrs, new)
+        ):
             zarr_output.set_attribute(
-                group.store, existing[name].path, group.metadata.zarr_format, "units", units
+                group.store,
+                existing[name].path,
+                group.metadata.zarr_format,
+                "units",
+                str(new["units"]),
             )

@@ -6,7 +6,7 @@ from typing import Any
 import xarray as xr
 from xarray.backends.common import ArrayWriter
 
-from hashfold.arrays.output import appending, zarr_output
+from hashfold.arrays.output import zarr_output
 from hashfold.arrays.output.value_hooks import update_stored_units
 from hashfold.arrays.results import (
     COMPUTATION_ATTRIBUTE,
@@ -64,8 +64,6 @@ def write_zarr_variables(
             # A new variable must have the lengths of the others.
             if not variables.keys() <= existing.keys():
                 writer.store.fixed_arrays.update({item.path: item for item in existing.values()})
-        if existing:
-            appending.check_time_units(store, variables)
         choose_encodings(writer, store, variables)
     else:
         keep_manifests_valid(store, variables, existing)
