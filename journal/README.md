@@ -55,6 +55,7 @@ Start with [the main design decisions](design.md). [Assumptions](assumptions.md)
 
 - [The kernels](array-kernels.md), [their correctness](array-correctness.md) and [operations along an axis](array-lines.md).
 - [Users' functions](user-functions.md), [buckets](buckets.md) and [series of many files](many-files.md).
+- [One commit routine for local outputs](local-commits.md).
 
 ## Testing
 

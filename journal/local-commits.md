@@ -1,0 +1,106 @@
+# One commit routine for local outputs
+
+## The problem
+
+The command line and Python had four ways to publish a local output: renames with an undo in each language, a transaction of symbolic
+links, and placeholder chunks. Each had its own gaps.
+
+- Neither a Zarr write nor a download synced. A copy of an ext4 image, taken after success, had empty files and no earlier store.
+- A download that was killed between two renames read as `[1, 2, 3, 14, 5, 6]`. Downloads also dropped ACLs.
+- A reader that overlapped a region write found a chunk absent, which Zarr reads as the fill value.
+- Writes with `distributed` or `compute=False` skipped the staging, because the staged store lived in the client's memory.
+
+## The design
+
+`crates/client/src/commit` is now the only code that changes a local output. It compares the staged tree with the target, copies
+permissions, syncs, and then uses the first method that the file system accepts.
+
+| changes | method |
+| --- | --- |
+| One file, or one directory of which nothing stays | One `RENAME_EXCHANGE`. |
+| Several entries beside others; a mount point; a working directory; NFS | A link switch: each entry becomes a link through one shared link, which one rename moves. |
+| No symbolic links | Single renames with an undo, while the store's metadata is absent. |
+
+Its tests copy the directory before every operation, and fail every operation in turn, for four writes on three kinds of file system.
+NFS and exFAT are only simulated there, by refusing the calls that they lack.
+
+## Rejected: exchanging a hard-linked copy for a partial write
+
+The plan was one method: link all unchanged files into the new directory, and exchange it.
+
+- `link` changes a file's ctime, which is part of the version by which open datasets and the hash cache identify it. A write of one variable
+  would fail every open reader of the others, and the next job would hash the whole store again.
+- A chunk that plain xarray writes between the linking and the exchange is lost, although its write succeeded.
+- For 100,000 files, `cp -al` took 3.2 s and the removal 1.3 s. Each region write would hold the lock that long, against 0.2 s for the whole write.
+- A mount point, a working directory and NFS need the link switch anyway.
+
+## Syncing
+
+Seconds for files of 1 kB, three runs each, on an ext4 disk on which builds were running.
+
+| files | `fsync` in 16 threads | `syncfs` |
+| --- | --- | --- |
+| 10 | 0.02, 0.02, 0.02 | 9.18, 0.10, 0.03 |
+| 1,000 | 0.19, 0.18, 0.29 | 0.10, 0.15, 0.25 |
+| 10,000 | 2.23, 1.91, 2.24 | 0.22, 0.29, 1.43 |
+
+`syncfs` also waits for other programs' dirty pages, as in the first run. So it is used only above 1,024 paths.
+
+## Overlapping readers
+
+An atomic rename is not enough. An `open` that has already read a link, or entered the earlier directory, gets `ENOENT` once that is removed.
+
+The first guess was that 50 ms before the removal would do. Under a load average of 100 on 32 cores, four readers found an absent chunk
+after 590 writes, and in another run after 148. Keeping the entries until the next write would leave a second copy of each output on the
+disk, and removing them in a thread would race with the caller's copy or archive of the store.
+
+The commit now asks the kernel. `membarrier` waits for the lookups that run in the cache under RCU, which took about 30 ms. Any other lookup
+holds a reference to the link that it follows, and inotify reports `DELETE_SELF` only after the last one. Runs of 523 and 1,073 writes then had no absent
+chunk. The two waits were not measured separately.
+
+Nothing reports a lookup that blocks inside a replaced directory, or one on another machine. Those still get a fixed 100 ms, which is no
+proof. With cached entries, 2,368 exchanges had no absent chunk, 1,484 of them with only the 50 ms.
+
+## Dask
+
+A pickled staged store writes to the same staging directory, and leaves a record there of each chunk that it reads or deletes. The commit is
+the graph's last task.
+
+That alone would break templates: `to_zarr(compute=False)` is often never computed, and other processes fill its regions. The call cannot
+tell the two uses apart.
+
+| option | fault |
+| --- | --- |
+| Publish only in the last task | Regions go into the earlier store, under its coordinates. |
+| Publish when the `Delayed` is collected | A notebook keeps it. |
+| Compute at once | A template of terabytes is computed. |
+| Publish at once, and undo after a failure | A kill leaves the template. |
+| Publish at once, and withdraw it when computing starts (chosen) | A kill between the two calls leaves the template. So does a failure after another write has changed it. |
+
+With two threads in each worker, xarray alone stalled for 30 s on its distributed NetCDF lock in 2 of 10 writes, and with one thread in 0 of 60.
+So the tests use one.
+
+## Temporary files
+
+A descriptor reads only its own inode, so the output is copied into that after the path has the new version. An earlier attempt relied on a
+write lease, and corrupted a dataset that was opened from the same descriptor. The check now also covers memory mappings, and the file objects of
+h5py and SciPy. Any such user makes the write fail, since a rename would silently leave the first output in the descriptor.
+
+## Cost
+
+Seconds, in alternating runs under a load average of about 100. `c489607` is a release build and the new code a development build.
+The Python rows are medians of seven writes. The new code's third run of those timed out with the whole benchmark.
+
+| write | `c489607` | new |
+| --- | --- | --- |
+| `get` of 100,000 files, new | 5.2, 8.3, 5.4 | 10.3, 6.1, 8.2 |
+| The same, over the earlier tree | 20.2, 70.8, 37.5 | 25.0, 16.9, 18.8 |
+| `run -o` of 20,000 outputs, new | 1.8, 2.3, 2.0 | 2.5, 1.5, 1.4 |
+| The same, over earlier outputs | 4.5, 5.8, 3.6 | 5.9, 2.9, 2.7 |
+| The same, beside another file | 42.2, 37.3, 13.0 | 12.2, 6.8, 9.5 |
+| A region of 10 chunks in a store of 100,000 | 0.10, 0.06, 0.08 | 0.20, 0.17 |
+| An append of 10 chunks to it | 0.10, 0.09, 0.11 | 0.20, 0.21 |
+| A tiny store with `mode="w"` | 0.04, 0.04, 0.05 | 0.23, 0.18 |
+| A tiny NetCDF file | 0.01, 0.01, 0.01 | 0.13, 0.05 |
+
+So a small write takes 0.04 to 0.19 s longer, for the syncs and the wait for readers.
