@@ -101,19 +101,6 @@ def list_coordinate_names(
     return {name for owner in owners for name in str(owner.get("coordinates") or "").split()}
 
 
-def list_static_names(
-    store: Any, variables: Mapping[Hashable, xr.Variable], attributes: Mapping[Any, Any]
-) -> list[Hashable]:
-    """The stored data variables that an append overwrites, because they lack its dimension."""
-    names = set(store.array_keys()) - list_coordinate_names(variables, attributes)
-    return [
-        name
-        for name, item in variables.items()
-        if name in names and store._mode != "a-"
-        if store._append_dim not in item.dims and item.dims != (name,)
-    ]
-
-
 def prepare_append(store: Any, variables: Mapping[Hashable, xr.Variable]) -> None:
     dim = store._append_dim
     lengths = {
