@@ -47,7 +47,8 @@ Start with [the main design decisions](design.md). [Assumptions](assumptions.md)
 
 - [Roots, pins and tombstones](retention.md), which replaced [the first deletion](deletion.md), and [the sweep](sweep.md).
 - [Final removals](final-removals.md): fencing tokens, and telling uploads from results after a loss.
-- [Charging each tenant once](billing.md), and [refunds](refunds.md).
+- [Charging each tenant once](billing.md), [refunds](refunds.md), [the waivers that replaced them](waivers.md), and
+  [memo hits for each tenant](own-memo-hits.md).
 - [Receipts and bundles](auditing.md), [running a returned step again](reruns.md) and [doubted results](doubted-results.md).
 - [The dashboard and timelines](job-views.md).
 

@@ -12,4 +12,4 @@ object, and in the other it has not. With those three nodes down, the rest of th
   a later upload that only those nodes know of.
 
 `unavailable` is the only answer that is right in both. Anything better needs each upload on more nodes before its acknowledgement, and
-on a majority to tolerate any minority. [Prices](price-too-high-with-three-nodes-down.md) have the same limit.
+on a majority to tolerate any minority.

@@ -106,7 +106,7 @@ class Job:
         return f"Job({self.id!r})"
 
     def get_status(self) -> JobStatus:
-        """Asks the cluster even after the job's end, since a refund can still lower the price."""
+        """Asks the cluster even after the job's end, since the job can still be released."""
         if self._report is not None and self._client not in _open_clients:
             return JobStatus._from_record(self._report)
         return JobStatus._from_record(json.loads(self._client._connection.get_job_status(self.id)))

@@ -3,7 +3,7 @@
 use crate::steps::RECORDS_PER_EXECUTION;
 use anyhow::Result;
 use hashfold_model::{
-    Claim, Cost, Evidence, Handle, Hash, JobId, Kind, Limits, Origin, Outcome, PricedExecution,
+    Claim, Cost, Evidence, Handle, Hash, JobId, Kind, Origin, Outcome, PricedExecution,
     StatementId, StepRecord, TenantId, Usage,
 };
 use rand::{Rng, RngExt};
@@ -50,7 +50,7 @@ pub fn derive_record(number: u64) -> (Hash, StepRecord) {
         let (fuel, memory_bytes) = (1 << 32, 1 << 27);
         let usage = Usage { fuel, input_bytes: 1 << 26, output_bytes: 1 << 20, memory_bytes };
         let priced = PricedExecution { procedure_prefix: u64::MAX, usage };
-        record.cost = Some(Cost::new(Some(priced), Vec::new(), Limits::default()));
+        record.cost = Some(Cost::new(Some(priced), Vec::new()));
         record.parents.push(derive_hash(number - 1, 4));
     }
     (derive_hash(number, 4), record)

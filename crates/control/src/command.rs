@@ -164,6 +164,8 @@ pub enum Command {
         move_count: u32,
         descriptor: NodeDescriptor,
     },
+    /// These nodes have not acknowledged a claim of which they are holders.
+    RecordBypassedHolders(Vec<NodeIndex>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -198,9 +200,6 @@ pub struct JobEntry {
     pub coverage: Option<Coverage>,
     pub is_cancel_requested: bool,
     pub end: Option<JobEnd>,
-    /// A refund may still lower the totals of `end`. [`crate::Control::get_job`] derives it.
-    #[serde(skip)]
-    pub is_price_provisional: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -106,6 +106,10 @@ fn register_control_metrics(registry: &mut Registry, node: &Node) {
             ("cluster_pending_jobs", "Jobs that are not yet accepted", pending_count as u64),
         ],
     );
+    // A restarted node replays the log, and a counter that falls would read as a reset.
+    if members.is_empty() {
+        return;
+    }
     let tenants = control.list_tenants();
     let add_totals =
         |get_value: fn(&hashfold_control::Tenant) -> u64| tenants.iter().map(get_value).sum();
@@ -118,22 +122,16 @@ fn register_control_metrics(registry: &mut Registry, node: &Node) {
                 "Of finished jobs",
                 add_totals(|tenant| tenant.totals.memo_hit_count),
             ),
-            (
-                "cluster_credits",
-                "The price of finished jobs",
-                add_totals(|tenant| tenant.totals.price),
-            ),
+            ("cluster_credits", "The price of finished jobs", control.sum_charged_credits()),
         ],
     );
 }
 
 fn register_worker_metrics(registry: &mut Registry, node: &Node) {
-    let (load, queues) = (node.worker.get_worker_load(), node.control().list_provisional_queues());
-    let payment_count = queues.iter().map(|(_, queue)| queue.count_pending()).sum();
+    let load = node.worker.get_worker_load();
     register_gauges(
         registry,
         &[
-            ("provisional_payments", "Payments that a refund may still lower", payment_count),
             ("slots", "Execution slots", load.slot_count.into()),
             ("slots_busy", "Slots that execute a step", load.busy_slot_count.into()),
             ("runnable_steps", "Steps that wait only for a slot", load.runnable_step_count),

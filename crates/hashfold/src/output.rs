@@ -124,10 +124,9 @@ pub fn format_status(status: &JobStatus) -> String {
     let label = status.label.as_ref().map(|label| format!("; label {label:?}")).unwrap_or_default();
     format!(
         "job {job} {}{}: {steps} steps, {execution_count} executions, {memo_hit_count} memo hits, \
-         {transfers}{price} credits{}{label}{}",
+         {transfers}{price} credits{label}{}",
         state.as_str(),
         if status.is_released { " and released" } else { "" },
-        if status.is_price_provisional { " (provisional)" } else { "" },
         waiting.unwrap_or_default(),
     )
 }

@@ -320,13 +320,7 @@ fn check_job_consistency(history: &History, _: &Facts) -> Vec<String> {
         let observations = observations.entry(job).or_default();
         let contradiction = observations.iter().find(|(other_event, other)| {
             if other.state.is_finished() && summary.state.is_finished() {
-                // Only a refund changes a price, and only one that is marked as provisional.
-                let exceeds_final_price = |left: &JobSummary, right: &JobSummary| {
-                    left.price > right.price && !left.is_price_provisional
-                };
-                other.state != summary.state
-                    || exceeds_final_price(other, summary)
-                    || exceeds_final_price(summary, other)
+                (other.state, other.price) != (summary.state, summary.price)
             } else {
                 other_event.end_us < event.start_us && other.state > summary.state
             }
@@ -339,8 +333,10 @@ fn check_job_consistency(history: &History, _: &Facts) -> Vec<String> {
         if event.request == Request::Cancel(job) && !summary.state.is_finished() {
             messages.push(format!("a cancelled job is unfinished: {}", describe_event(event)));
         }
-        let get_stage = |job: &JobSummary| (job.state, job.is_price_provisional);
-        if observations.iter().all(|(_, other)| get_stage(other) != get_stage(summary)) {
+        if summary.is_price_provisional {
+            messages.push(format!("a price is provisional: {}", describe_event(event)));
+        }
+        if observations.iter().all(|(_, other)| other.state != summary.state) {
             observations.push((event, summary));
         }
     }
@@ -355,9 +351,7 @@ fn check_memoization(history: &History, facts: &Facts) -> Vec<String> {
         let submitted_at_us = *submission_times.entry(job).or_insert(event.start_us);
         let is_returned = |output| facts.results.is_before(output, submitted_at_us);
         let price = match &event.reply {
-            Reply::Job(summary) if summary.state.is_finished() && !summary.is_price_provisional => {
-                summary.price
-            }
+            Reply::Job(summary) if summary.state.is_finished() => summary.price,
             _ => continue,
         };
         if price > 0 && history.jobs[&job].outputs.iter().all(is_returned) {

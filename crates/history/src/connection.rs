@@ -182,7 +182,7 @@ impl Connection {
                 (Method::POST, format!("objects/delete?recursive={is_recursive}"))
             }
             Request::Release(job) => (Method::POST, format!("jobs/{job}/release")),
-            Request::ListJobs => (Method::GET, format!("jobs?{query}")),
+            Request::ListJobs => (Method::GET, format!("usage?{query}")),
             Request::MeasureStorage => (Method::GET, "storage".into()),
             Request::Lookup(_) => (Method::POST, "lookups".into()),
             Request::Evaluate(hash) => (Method::POST, format!("computations/{hash}/evaluate")),

@@ -1,6 +1,7 @@
 //! What clients sent and received, and what they expected. Times are microseconds on one clock.
 
 pub use hashfold_client::api::JobState;
+use hashfold_client::api::WaivedUsage;
 use hashfold_model::{Hash, JobId};
 use hashfold_oracle::Interval;
 use serde::{Deserialize, Serialize};
@@ -15,6 +16,9 @@ pub struct History {
     pub(crate) trees: BTreeMap<Hash, Vec<Hash>>,
     /// Each is a node, and a time by which its process had ended.
     pub(crate) stops: Vec<(usize, u64)>,
+    /// Three nodes were unavailable at once, so bills may have waivers.
+    #[serde(default)]
+    pub(crate) has_outage: bool,
     /// In order of their end.
     pub(crate) events: Vec<Event>,
     pub(crate) audits: Vec<Audit>,
@@ -167,12 +171,12 @@ pub struct JobBill {
     pub execution_count: u64,
     pub price: u64,
     #[serde(default)]
-    pub is_price_provisional: bool,
+    pub waived: WaivedUsage,
 }
 
 impl JobBill {
     pub fn is_final(&self) -> bool {
-        self.state.is_finished() && !self.is_price_provisional
+        self.state.is_finished()
     }
 }
 

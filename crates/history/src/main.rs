@@ -57,6 +57,9 @@ struct RecordArguments {
     /// One node runs with HASHFOLD_FAULT=corrupt-output
     #[arg(long)]
     faulty_hardware: bool,
+    /// Three nodes may be unavailable at once, so bills may have waivers
+    #[arg(long)]
+    outages: bool,
 }
 
 fn record_history(arguments: RecordArguments) -> Result<History> {
@@ -66,6 +69,9 @@ fn record_history(arguments: RecordArguments) -> Result<History> {
     let seed = arguments.seed.unwrap_or_else(rand::random);
     let recorder = Recorder::new(ClientOptions { ca_certificate_pem, ..options }, seed)?;
     recorder.create_tenants(arguments.tenants).context("cannot create the tenants of --tenants")?;
+    if arguments.outages {
+        recorder.declare_outage();
+    }
     if arguments.faulty_hardware {
         recorder.declare_fault_class(FaultClass::FaultyHardware);
     }

@@ -80,6 +80,11 @@ impl Recorder {
         self.history.lock().stops.push((node, self.get_time_us()));
     }
 
+    /// Records that a fault may make all three replicas of a record unreachable.
+    pub fn declare_outage(&self) {
+        self.history.lock().has_outage = true;
+    }
+
     pub fn get_time_us(&self) -> u64 {
         self.origin.elapsed().as_micros() as u64
     }

@@ -1,6 +1,6 @@
 //! What a step record says about payment: the cost of its answer, and the tenants that claim it.
 
-use crate::{Hash, Kind, Limits, TenantId, Usage, wire};
+use crate::{Hash, Kind, TenantId, Usage, wire};
 use serde::{Deserialize, Serialize};
 
 /// A step may await a million thunks, and its record must stay small.
@@ -16,44 +16,37 @@ pub struct PricedExecution {
 }
 
 /// What the answer under a key costs a tenant that has paid for nothing.
+///
+/// The fields are the stored layout. A merge of records keeps the least cost.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Cost {
-    /// Limits under which the answer can be computed.
-    pub required_limits: Limits,
+    merge_rank: MergeRank,
     /// `None` if the key itself is free, as for a selection.
     pub execution: Option<PricedExecution>,
     /// The keys that the answer used at run time. Their records are acknowledged first (I7).
     pub children: Vec<Hash>,
-    /// The time in a slot, for the timelines of jobs that share the execution.
-    pub duration_us: u64,
+    /// Earlier releases stored a duration here.
+    reserved: u64,
 }
 
+/// The maximum for a partial cost, and otherwise 0. Earlier releases stored limits here, which were
+/// also the maximum for a partial cost.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct MergeRank([u64; 3]);
+
 impl Cost {
-    /// The cost of a reduction that finished under `limits`.
-    pub fn new(execution: Option<PricedExecution>, children: Vec<Hash>, limits: Limits) -> Self {
-        let required_limits = match execution {
-            Some(PricedExecution { usage, .. }) if children.is_empty() => {
-                let Usage { memory_bytes, fuel, output_bytes, .. } = usage;
-                Limits { memory_bytes, fuel, output_bytes }
-            }
-            _ => limits,
-        };
-        Self { required_limits, execution, children, duration_us: 0 }
+    pub fn new(execution: Option<PricedExecution>, children: Vec<Hash>) -> Self {
+        Self { execution, children, ..Self::default() }
     }
 
-    /// Keeps a cost that may lack children from answering another tenant. A merge of records keeps
-    /// the lower cost, so any complete one replaces it.
+    /// Notes that higher limits could add children, so that a complete cost replaces this one.
     pub fn mark_partial(&mut self) {
-        self.required_limits = Limits::UNBOUNDED;
+        self.merge_rank = MergeRank([u64::MAX; 3]);
     }
 
     /// The price of the key itself, without its children.
     pub fn compute_price(&self) -> u64 {
         self.execution.map_or(0, |execution| execution.usage.compute_price())
-    }
-
-    pub fn is_within(&self, limits: Limits) -> bool {
-        self.required_limits.is_within(limits)
     }
 
     /// Replaces a long list of children with the keys of groups, and appends each group to
@@ -78,8 +71,11 @@ impl StatementId {
     /// Counts as settled, and replaces the tenant's other claims in a merge.
     pub const PAID: Self = Self(0);
 
-    /// A *marker* names no statement and pays for nothing. A job leaves one among a record's claims
-    /// to recognize an answer that it has computed itself. Statements have odd identifiers.
+    /// The marker of a key that the tenant has executed. It makes the record the tenant's memo hit.
+    pub const EXECUTED: Self = Self(2);
+
+    /// A *marker* is a claim that names no statement and pays for nothing. Statements have odd
+    /// identifiers.
     pub fn create_marker(fields: &impl Serialize) -> Self {
         Self(Kind::Blob.hash_bytes(&wire::encode(fields)).get_prefix() << 2 | 2)
     }

@@ -40,18 +40,6 @@ impl Limits {
         Self { fuel: self.fuel.min(Self::UNBOUNDED.fuel - 1), ..self }
     }
 
-    pub fn is_within(self, other: Self) -> bool {
-        other.combine_maximum(self) == other
-    }
-
-    pub fn combine_minimum(self, other: Self) -> Self {
-        Self {
-            memory_bytes: self.memory_bytes.min(other.memory_bytes),
-            fuel: self.fuel.min(other.fuel),
-            output_bytes: self.output_bytes.min(other.output_bytes),
-        }
-    }
-
     pub fn combine_maximum(self, other: Self) -> Self {
         Self {
             memory_bytes: self.memory_bytes.max(other.memory_bytes),

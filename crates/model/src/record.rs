@@ -75,7 +75,7 @@ pub struct StepRecord {
     pub latest_producer: Option<LatestProducer>,
     /// The greatest witnesses, one for each executor and outcome. Format version 1 had none.
     pub witnesses: SmallVec<[Witness; 1]>,
-    /// Under a computation hash that is no resolved key, it has only the limits.
+    /// Under a computation hash that is no resolved key, it is `None` or free.
     pub cost: Option<Cost>,
     /// One origin for each tenant.
     pub origins: SmallVec<[Origin; 1]>,
@@ -209,8 +209,9 @@ impl StepRecord {
 
     /// Whether nothing but `claim` can pay for the key on behalf of its tenant.
     pub fn is_sole_claim(&self, claim: Claim) -> bool {
+        let may_pay = |other: &&Claim| other.tenant == claim.tenant && !other.statement.is_marker();
         self.version_1_payers.is_empty()
-            && self.claims.iter().all(|other| other.tenant != claim.tenant || *other == claim)
+            && self.claims.iter().filter(may_pay).all(|other| *other == claim)
     }
 
     pub fn has_conflict(&self) -> bool {

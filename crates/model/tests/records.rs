@@ -11,7 +11,7 @@ prop_compose! {
     fn generate_record()(
         evidence in vec((0..3u32, 0..4u32), 0..4),
         latest_producer in proptest::option::of((0..3u64, 0..4u32)),
-        duration_us in proptest::option::of(0..3u64),
+        child_count in proptest::option::of(0..3usize),
         claims in vec((0..2u32, 0..4u64), 0..4),
         payers in vec(0..4u8, 0..3),
         origins in vec((0..3u32, 0..3u32, 0..3u8), 0..4),
@@ -39,7 +39,7 @@ prop_compose! {
             evidence: evidence.into_iter().map(create_evidence).collect(),
             latest_producer: latest_producer
                 .map(|(recorded_at_ms, node)| LatestProducer { recorded_at_ms, node }),
-            cost: duration_us.map(|duration_us| Cost { duration_us, ..Cost::default() }),
+            cost: child_count.map(|count| Cost::new(None, vec![Hash::default(); count])),
             claims: claims.into_iter().map(create_claim).collect(),
             version_1_payers: payers.into_iter().map(|job| JobId([job; 16])).collect(),
             origins: origins.into_iter().map(create_origin).collect(),

@@ -25,7 +25,7 @@ mod storage;
 mod types;
 mod worker;
 
-pub use billing::Billing;
+pub use billing::{Billing, sum_payments};
 pub use component::Component;
 pub use hashfold_scheduler::PlacementPolicy;
 pub use jobs::{Jobs, extract_ancestry};

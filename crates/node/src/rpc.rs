@@ -6,8 +6,8 @@ use hashfold_control::Doubts;
 use hashfold_model::{Handle, Hash, JobId, Location, StatementId, StepIndex, StepRecord, TenantId};
 use hashfold_replication::Grant;
 use hashfold_scheduler::{
-    Assignment, ComputationRecord, KnownValue, Loan, Refusal, Report, RunContext, RunId, Spending,
-    Standing, StepRequest, Ticket, WorkerStatus,
+    Assignment, ComputationRecord, KnownValue, Loan, PaymentStatus, Refusal, Report, RunContext,
+    RunId, Spending, StepRequest, Ticket, WorkerStatus,
 };
 use hashfold_transport::{Lane, Rpc};
 use serde::{Deserialize, Serialize};
@@ -174,7 +174,7 @@ pub struct RecordBatch {
 /// two outcomes.
 #[derive(Serialize, Deserialize)]
 pub struct DelegateRecords(pub Arc<RecordBatch>);
-define_rpc!(DelegateRecords, 410, Option<Vec<(Hash, Standing)>>);
+define_rpc!(DelegateRecords, 410, Option<Vec<(Hash, PaymentStatus)>>);
 
 /// From a worker to its group's owner. There is no reply after an error or a conflict.
 #[derive(Serialize, Deserialize)]

@@ -1,4 +1,5 @@
 //! What a tenant must pay: the price of each distinct execution once, whoever else asked for it.
+//! It may pay less only by what the cluster has declared as waived, and never more.
 
 use hashfold_model::Hash;
 use std::collections::BTreeMap;
@@ -22,6 +23,13 @@ impl Bill {
     pub fn from_charges(charges: impl IntoIterator<Item = Charge>) -> Self {
         let prices: BTreeMap<_, _> = charges.into_iter().map(|c| (c.key, c.price)).collect();
         Self { execution_count: prices.len() as u64, price: prices.values().sum() }
+    }
+
+    pub fn add_bill(self, other: Self) -> Self {
+        Self {
+            execution_count: self.execution_count + other.execution_count,
+            price: self.price + other.price,
+        }
     }
 
     pub fn is_at_most(self, other: Self) -> bool {
@@ -55,17 +63,26 @@ impl BillingOracle {
         self.requested.keys().all(|key| self.is_answered(key))
     }
 
-    /// `total` is the sum of the tenant's bills at a time when none of its jobs is unfinished.
-    pub fn check_total(&self, total: Bill) -> Result<(), String> {
-        let minimum = Bill::from_charges(self.answered.values().copied());
+    /// `total` is the sum of the tenant's bills at any time, after any faults.
+    pub fn check_maximum(&self, total: Bill) -> Result<(), String> {
         let maximum = Bill::from_charges(self.requested.values().copied());
-        if !minimum.is_at_most(total) {
-            Err(format!("the bills sum to {total:?}, but the returned answers cost {minimum:?}"))
-        } else if !total.is_at_most(maximum) {
-            Err(format!("the bills sum to {total:?}, but all requested steps cost {maximum:?}"))
-        } else {
-            Ok(())
+        if !total.is_at_most(maximum) {
+            return Err(format!(
+                "the bills sum to {total:?}, but all requested steps cost {maximum:?}"
+            ));
         }
+        Ok(())
+    }
+
+    /// `total` and `waived` are sums over the tenant's jobs, none of which is unfinished.
+    pub fn check_total(&self, total: Bill, waived: Bill) -> Result<(), String> {
+        let minimum = Bill::from_charges(self.answered.values().copied());
+        if !minimum.is_at_most(total.add_bill(waived)) {
+            return Err(format!(
+                "the bills sum to {total:?} and waive {waived:?}, but the answers cost {minimum:?}"
+            ));
+        }
+        self.check_maximum(total)
     }
 }
 
@@ -80,7 +97,9 @@ mod tests {
         let list_valid_prices = |oracle: &BillingOracle| {
             let is_valid = |price: &u64| {
                 (1..3).any(|execution_count| {
-                    oracle.check_total(Bill { execution_count, price: *price }).is_ok()
+                    oracle
+                        .check_total(Bill { execution_count, price: *price }, Bill::default())
+                        .is_ok()
                 })
             };
             Vec::from_iter([0, 10, 30, 40].into_iter().filter(is_valid))
@@ -91,5 +110,11 @@ mod tests {
         assert_eq!((oracle.is_exact(), list_valid_prices(&oracle)), (false, vec![10, 30]));
         oracle.record_answer([second, first]);
         assert_eq!((oracle.is_exact(), list_valid_prices(&oracle)), (true, vec![30]));
+        let create_bill = |execution_count, price| Bill { execution_count, price };
+        let is_valid = |total| oracle.check_total(total, create_bill(1, 10)).is_ok();
+        assert_eq!(
+            [(1, 10), (1, 20), (3, 40)].map(|(count, price)| is_valid(create_bill(count, price))),
+            [false, true, false]
+        );
     }
 }

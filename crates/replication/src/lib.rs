@@ -20,7 +20,7 @@ mod types;
 mod write_gate;
 
 pub use objects::{FencingToken, Grant, GrantState, UNKNOWN_PIN};
-pub use placement::{PREVIOUS_VIEW_RETENTION, StrayWrite, is_development_cluster};
+pub use placement::{PREVIOUS_VIEW_RETENTION, is_development_cluster};
 pub use quorum::split_by_size;
 pub use transfer::TransferMeter;
 pub use types::{
@@ -33,8 +33,8 @@ pub use write_gate::DrainMark;
 use bytes::Bytes;
 use futures::Stream;
 use hashfold_model::{
-    ClusterView, Handle, Hash, Location, NodeList, Object, Position, Set, StepRecord, TenantId,
-    Tree,
+    ClusterView, Handle, Hash, Location, NodeIndex, NodeList, Object, Position, Set, StepRecord,
+    TenantId, Tree,
 };
 use hashfold_store::{Disk, ObjectStore};
 use hashfold_transport::{Tasks, Transport, watch};
@@ -42,6 +42,7 @@ use parking_lot::Mutex;
 use placement::PlacementHistory;
 use records::RecordTable;
 use state::State;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use tokio::sync::broadcast;
 
@@ -52,6 +53,18 @@ const UPLOAD_EVENT_CAPACITY: usize = 1024;
 #[derive(Clone)]
 pub struct Replication {
     state: Arc<State>,
+}
+
+/// The reply to a write of step records.
+#[derive(Default)]
+pub struct WrittenRecords {
+    /// Each is merged with the sets of its replicas.
+    pub records: Vec<StepRecord>,
+    /// The records that reached only substitutes, although the view has their first three voters
+    /// as holders. Another writer may ask only those three.
+    pub stray_indexes: Vec<usize>,
+    /// The view's holders that have not acknowledged one of their records.
+    pub bypassed_holders: BTreeSet<NodeIndex>,
 }
 
 impl Replication {
@@ -141,6 +154,14 @@ impl Replication {
         &self,
         records: Vec<(Hash, StepRecord)>,
     ) -> Result<Vec<StepRecord>, Unavailable> {
+        Ok(self.write_claim_records(records).await?.records)
+    }
+
+    /// Like [`Self::write_step_records`], for records that every later writer must find.
+    pub async fn write_claim_records(
+        &self,
+        records: Vec<(Hash, StepRecord)>,
+    ) -> Result<WrittenRecords, Unavailable> {
         self.begin_foreground_work().write_step_records(records).await
     }
 
@@ -150,6 +171,17 @@ impl Replication {
         keys: &[Hash],
     ) -> Vec<(Option<StepRecord>, Result<(), Unavailable>)> {
         self.begin_foreground_work().search_records(keys, |_| false).await
+    }
+
+    /// Like [`Self::search_step_records`], for writers that have all reported their
+    /// [`WrittenRecords::bypassed_holders`]. One other holder then suffices for a complete record.
+    pub async fn search_claim_records(
+        &self,
+        keys: &[Hash],
+        bypassed_holders: &BTreeSet<NodeIndex>,
+    ) -> Vec<(Option<StepRecord>, Result<(), Unavailable>)> {
+        let redundancy = records::Redundancy::AllHoldersExcept(bypassed_holders);
+        self.begin_foreground_work().search_with_redundancy(keys, |_| false, redundancy).await
     }
 
     /// The indexes of the `keys` of which a usual holder has failed or joined recently. The union
@@ -165,9 +197,9 @@ impl Replication {
         displaced.map(|(index, _)| index).collect()
     }
 
-    /// The worse kind of this node's recent writes of step records that reached only substitutes.
-    pub fn find_recent_stray_write(&self) -> Option<StrayWrite> {
-        self.state.placement_history.lock().find_recent_stray_write()
+    /// Whether a search for `key` stays inconclusive until a node that is marked down returns.
+    pub fn is_record_unreachable(&self, key: &Hash) -> bool {
+        records::is_unreachable(&self.state.get_view(), key.get_prefix())
     }
 
     /// Finds durable objects. With a `tenant`, only those that are granted to it.

@@ -11,7 +11,7 @@ use hashfold_model::{
 };
 use hashfold_transport::Transport;
 use smallvec::SmallVec;
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 use tokio::time::Instant;
 
 /// A view that was replaced sooner matters only if this node has data. A starting cluster has none.
@@ -48,15 +48,6 @@ impl AvoidedNodes {
     }
 }
 
-/// A write that none of the first three voters of its position acknowledged.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum StrayWrite {
-    /// The view shows one of them as down or draining, so a writer with that view searches.
-    Announced,
-    /// Another writer asks only those three.
-    Unannounced,
-}
-
 /// What this node remembers in addition to the current view.
 pub struct PlacementHistory {
     view: Arc<ClusterView>,
@@ -70,8 +61,6 @@ pub struct PlacementHistory {
     /// Holders that did not acknowledge a recent write, whose reply therefore lacked their records.
     pub bypassed_nodes: AvoidedNodes,
     pub write_latencies: WriteLatencies,
-    /// When this node last made each kind of stray write of a step record.
-    pub stray_write_times: BTreeMap<StrayWrite, Instant>,
 }
 
 impl PlacementHistory {
@@ -84,13 +73,7 @@ impl PlacementHistory {
             stalled_nodes: AvoidedNodes::default(),
             bypassed_nodes: AvoidedNodes::default(),
             write_latencies: WriteLatencies::default(),
-            stray_write_times: BTreeMap::new(),
         }
-    }
-
-    pub fn find_recent_stray_write(&self) -> Option<StrayWrite> {
-        let mut writes = self.stray_write_times.iter().rev();
-        writes.find(|(_, time)| time.elapsed() < AVOIDANCE_DURATION).map(|(kind, _)| *kind)
     }
 
     /// Makes `view` the current view, and returns a router for one batch.

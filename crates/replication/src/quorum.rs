@@ -3,7 +3,7 @@
 //! Records and objects share this driver. It sends each node its items in pipelined messages,
 //! and replaces a node that fails, rejects an item or falls far behind with the next in the order.
 
-use crate::placement::{Router, SegmentCache, StrayWrite, is_voting};
+use crate::placement::{Router, SegmentCache, is_voting};
 use crate::state::State;
 use futures::{StreamExt, stream::FuturesUnordered};
 use hashfold_model::{ClusterView, Map, Member, NodeIndex, NodeList, Position, REPLICA_COUNT, Set};
@@ -207,25 +207,35 @@ impl QuorumWrite {
         let mut voters = SegmentCache::new(view, |position| {
             view.select_nodes(position, REPLICA_COUNT, is_voting)
         });
-        let classify_item = |item: &Item| {
+        let is_stray = |index: &usize| {
+            let item = &self.items[*index];
             let voters = voters.get(item.position);
             let is_holder =
                 |node: &u32| view.find_member(*node).is_some_and(Member::can_hold_replicas);
-            let is_stray = !item.acknowledged_nodes.iter().any(|node| voters.contains(node));
-            is_stray.then(|| match voters.iter().all(is_holder) {
-                true => StrayWrite::Unannounced,
-                false => StrayWrite::Announced,
-            })
+            !item.acknowledged_nodes.iter().any(|node| voters.contains(node))
+                && voters.iter().all(is_holder)
         };
-        let may_be_stray = !self.bypassed_nodes.is_empty()
-            || !view.members().iter().all(|member| member.can_hold_replicas());
-        let stray_write =
-            may_be_stray.then(|| self.items.iter().filter_map(classify_item).max()).flatten();
+        let stray_indexes = match self.bypassed_nodes.is_empty() {
+            true => Vec::new(),
+            false => (0..self.items.len()).filter(is_stray).collect(),
+        };
+        let mut holders = SegmentCache::new(view, |position| view.select_holders(position));
+        let mut bypassed_holders = BTreeSet::new();
+        for item in self.items.iter().take_while(|_| !self.bypassed_nodes.is_empty()) {
+            let nodes = holders.get(item.position).iter();
+            bypassed_holders.extend(nodes.filter(|node| !item.acknowledged_nodes.contains(node)));
+        }
         for node in self.bypassed_nodes {
             state.placement_history.lock().bypassed_nodes.insert(node);
         }
         let required_count = if self.router.is_development_cluster() { 1 } else { REPLICA_COUNT };
-        Acknowledgements { view: view.clone(), items: self.items, required_count, stray_write }
+        Acknowledgements {
+            view: view.clone(),
+            items: self.items,
+            required_count,
+            stray_indexes,
+            bypassed_holders,
+        }
     }
 
     fn is_complete(&self) -> bool {
@@ -292,7 +302,9 @@ pub struct Acknowledgements {
     view: Arc<ClusterView>,
     items: Vec<Item>,
     required_count: usize,
-    pub stray_write: Option<StrayWrite>,
+    /// See [`crate::WrittenRecords::stray_indexes`].
+    pub stray_indexes: Vec<usize>,
+    pub bypassed_holders: BTreeSet<NodeIndex>,
 }
 
 impl Acknowledgements {

@@ -14,10 +14,20 @@ pub struct ProcedureTotals {
     pub price: u64,
 }
 
+/// Executions that are free because their keys' claims were unreachable or lost. The control log
+/// stores this layout in each payment.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WaivedTotals {
+    pub execution_count: u64,
+    pub price: u64,
+}
+
 #[derive(Clone, Debug, Default)]
 pub struct Bill {
     pub execution_count: u64,
     pub price: u64,
+    /// Not included in the other fields.
+    pub waived: WaivedTotals,
     /// Totals by the prefix of the module's hash.
     pub procedures: BTreeMap<u64, ProcedureTotals>,
 }
@@ -36,6 +46,8 @@ impl Bill {
     pub fn add_bill(&mut self, other: &Self) {
         self.execution_count += other.execution_count;
         self.price += other.price;
+        self.waived.execution_count += other.waived.execution_count;
+        self.waived.price += other.waived.price;
         other.procedures.iter().for_each(|(prefix, item)| self.add_item(*prefix, item));
     }
 

@@ -1,16 +1,16 @@
 //! A job's bill: the keys whose answers it obtained, less those that its tenant has paid for.
 //!
-//! The bill does not depend on who executed a key, or how often. The ledger takes the keys in the
+//! The bill does not depend on how often a key was executed. The ledger takes the keys in the
 //! order in which they were answered, reads the costs that no report carried, and claims each key
 //! after its children. The claims count once the control log settles their statements.
 //!
 //! Without a budget, a worker claims most keys in the write that records their execution.
 
-use crate::Bill;
-use hashfold_model::{Cost, Hash, Kind, NodeIndex, PricedExecution, StatementId, StepIndex, wire};
+use crate::{Bill, WaivedTotals};
+use hashfold_model::{Cost, Hash, Kind, PricedExecution, StatementId, StepIndex, wire};
 use indexmap::IndexMap;
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 
 /// Bounds the claims that are repeated when a concurrent job pays for one of them.
 const MAX_STATEMENT_KEY_COUNT: usize = 8192;
@@ -43,7 +43,7 @@ pub enum Charge {
     Step {
         computation: Hash,
         /// The resolved key, unless the run executed the step.
-        shared_key: Option<Hash>,
+        hit_key: Option<Hash>,
     },
 }
 
@@ -62,35 +62,28 @@ impl Spending {
     }
 }
 
-/// What the record of a key says about one tenant.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Standing {
-    pub is_paid: bool,
-    /// The tenant's open statements that claim the key.
-    pub rivals: Vec<StatementId>,
-    /// Some claims were unreachable, or a later job may miss this job's claim.
-    pub is_inconclusive: bool,
+/// What the other claims of a key say about its tenant's payment.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PaymentStatus {
+    Paid,
+    Unpaid {
+        /// The tenant's open statements that claim the key.
+        conflicting_claims: Vec<StatementId>,
+    },
+    /// Some claims are unreachable or lost, so the key is waived.
+    Unknown,
 }
 
-/// The result of reading the record of `key`.
-pub struct RecordedCost {
-    pub key: Hash,
-    pub is_paid: bool,
-    pub cost: Option<Cost>,
-    pub executor: Option<NodeIndex>,
-}
-
-/// Executions on one node that the job obtained from the memo table, but had not paid for.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct SharedWork {
-    pub execution_count: u64,
-    pub executing_us: u64,
+/// The result of reading the record of a key.
+pub enum RecordedCost {
+    Paid,
+    Unpaid(Cost),
+    Unreachable,
 }
 
 enum Entry {
     Reading {
         reported_cost: Option<Box<Cost>>,
-        is_shared: bool,
     },
     Unclaimed(Box<Cost>),
     /// Its children are being claimed.
@@ -114,13 +107,18 @@ enum QueuedKey {
 struct Statement {
     id: StatementId,
     entry_indexes: Vec<usize>,
-    rivals: BTreeSet<StatementId>,
+    conflicting_claims: BTreeSet<StatementId>,
     is_withdrawn: bool,
 }
 
 impl Statement {
     fn new(id: StatementId) -> Self {
-        Self { id, entry_indexes: Vec::new(), rivals: BTreeSet::new(), is_withdrawn: false }
+        Self {
+            id,
+            entry_indexes: Vec::new(),
+            conflicting_claims: BTreeSet::new(),
+            is_withdrawn: false,
+        }
     }
 }
 
@@ -153,11 +151,10 @@ pub struct Ledger {
     /// What the job has paid already, if it settled once and then could not finish.
     earlier_bill: Bill,
     payment_count: u32,
-    /// The entries with an inconclusive standing.
-    inconclusive_indexes: BTreeSet<usize>,
+    /// They count toward the budget. A payment moves them to `earlier_bill`.
+    waived: WaivedTotals,
     lacks_cost: bool,
     aborted_price: u64,
-    shared_work: BTreeMap<NodeIndex, SharedWork>,
 }
 
 impl Ledger {
@@ -200,15 +197,15 @@ impl Ledger {
         for charge in spending.charges {
             match charge {
                 Charge::Reduction { key, cost } => {
-                    let index = self.add_key(key, cost, false);
+                    let index = self.add_key(key, cost);
                     self.queue.push_back(QueuedKey::Reduction(index));
                 }
                 Charge::ClaimedReduction { key, execution, step } => {
                     self.add_claimed_key(key, execution, select_block(step));
                 }
-                Charge::Step { computation, shared_key } => {
-                    if let Some(key) = shared_key {
-                        let index = self.add_key(key, None, true);
+                Charge::Step { computation, hit_key } => {
+                    if let Some(key) = hit_key {
+                        let index = self.add_key(key, None);
                         self.queue.push_back(QueuedKey::Reduction(index));
                     }
                     self.queue.push_back(QueuedKey::Step(computation));
@@ -243,13 +240,13 @@ impl Ledger {
 
     /// Returns the index of the key's entry. A claim cannot be taken back, so under a budget every
     /// key is read before it is claimed.
-    fn add_key(&mut self, key: Hash, cost: Option<Cost>, is_shared: bool) -> usize {
+    fn add_key(&mut self, key: Hash, cost: Option<Cost>) -> usize {
         let (index, is_new) = self.open_entry(key);
         if is_new {
             match cost.map(Box::new) {
                 Some(cost) if self.budget.is_none() => self.set_cost(index, cost),
                 reported_cost => {
-                    self.entries[index] = Entry::Reading { reported_cost, is_shared };
+                    self.entries[index] = Entry::Reading { reported_cost };
                     self.reads.push(key);
                 }
             }
@@ -258,7 +255,7 @@ impl Ledger {
     }
 
     fn set_cost(&mut self, index: usize, cost: Box<Cost>) {
-        cost.children.iter().for_each(|child| _ = self.add_key(*child, None, false));
+        cost.children.iter().for_each(|child| _ = self.add_key(*child, None));
         let is_free = cost.execution.is_none() && cost.children.is_empty();
         self.entries[index] = if is_free { Entry::Free } else { Entry::Unclaimed(cost) };
     }
@@ -268,24 +265,19 @@ impl Ledger {
         std::mem::take(&mut self.reads)
     }
 
-    pub fn handle_reads(&mut self, records: Vec<RecordedCost>) {
-        for RecordedCost { key, is_paid, cost, executor } in records {
-            let Some((index, _, Entry::Reading { reported_cost, is_shared })) =
+    pub fn handle_reads(&mut self, records: Vec<(Hash, RecordedCost)>) {
+        for (key, recorded) in records {
+            let Some((index, _, Entry::Reading { reported_cost })) =
                 self.entries.get_full_mut(&key)
             else {
                 continue;
             };
-            match reported_cost.take().or(cost.map(Box::new)).filter(|_| !is_paid) {
-                Some(cost) => {
-                    if let Some(node) = executor.filter(|_| *is_shared) {
-                        let work = self.shared_work.entry(node).or_default();
-                        work.execution_count += 1;
-                        work.executing_us += cost.duration_us;
-                    }
-                    self.set_cost(index, cost);
-                }
-                None => {
-                    self.lacks_cost |= !is_paid;
+            match (recorded, reported_cost.take()) {
+                (RecordedCost::Paid, _) => self.entries[index] = Entry::Free,
+                (_, Some(cost)) => self.set_cost(index, cost),
+                (RecordedCost::Unpaid(cost), None) => self.set_cost(index, cost.into()),
+                (RecordedCost::Unreachable, None) => {
+                    self.lacks_cost = true;
                     self.entries[index] = Entry::Free;
                 }
             }
@@ -329,14 +321,13 @@ impl Ledger {
     }
 
     fn charge_key(&mut self, index: usize, cost: &Cost) {
-        let price = self.price.saturating_add(cost.compute_price());
-        if self.budget.is_some_and(|budget| price.saturating_add(self.earlier_bill.price) > budget)
-        {
+        let total = self.compute_spent_price().saturating_add(cost.compute_price());
+        if self.budget.is_some_and(|budget| total > budget) {
             self.is_exhausted = true;
             self.reads.clear();
             return;
         }
-        self.price = price;
+        self.price = self.price.saturating_add(cost.compute_price());
         self.execution_count += u64::from(cost.execution.is_some());
         self.claim_key(index, cost.execution);
     }
@@ -367,19 +358,42 @@ impl Ledger {
         *entry = Entry::Claimed { statement_index: statement_index as u32, execution };
     }
 
-    /// Claims to write. The replies that show other claims go to [`Self::handle_standings`].
+    /// Claims to write. The replies that show other claims go to [`Self::handle_statuses`].
     pub fn take_claims(&mut self) -> Vec<(Hash, StatementId)> {
         std::mem::take(&mut self.claims)
     }
 
-    pub fn handle_standings(&mut self, standings: Vec<(Hash, Standing)>) {
-        for (key, Standing { is_paid, rivals, is_inconclusive }) in standings {
-            let Some(index) = self.entries.get_index_of(&key) else { continue };
-            if is_paid {
-                self.remove_charge(index);
-            } else if let Entry::Claimed { statement_index, .. } = self.entries[index] {
-                self.statements[statement_index as usize].rivals.extend(rivals);
-                self.inconclusive_indexes.extend(is_inconclusive.then_some(index));
+    pub fn handle_statuses(&mut self, statuses: Vec<(Hash, PaymentStatus)>) {
+        for (key, status) in statuses {
+            let Some((index, _, &Entry::Claimed { statement_index, execution })) =
+                self.entries.get_full(&key)
+            else {
+                continue;
+            };
+            match (status, execution) {
+                (PaymentStatus::Unpaid { conflicting_claims }, _) => {
+                    let statement = &mut self.statements[statement_index as usize];
+                    statement.conflicting_claims.extend(conflicting_claims);
+                }
+                // The claim stays in its statement, so no later job is charged for the key either.
+                (PaymentStatus::Unknown, Some(execution)) => {
+                    self.waived.execution_count += 1;
+                    self.waived.price += execution.usage.compute_price();
+                    self.remove_charge(index);
+                }
+                (PaymentStatus::Unknown, None) => {}
+                (PaymentStatus::Paid, _) => self.remove_charge(index),
+            }
+        }
+    }
+
+    /// Queues the claims of the charged keys that satisfy `has_moved` again, under their statements.
+    pub fn repeat_moved_claims(&mut self, mut has_moved: impl FnMut(&Hash) -> bool) {
+        for (key, entry) in &self.entries {
+            if let Entry::Claimed { statement_index, execution: Some(_) } = entry
+                && has_moved(key)
+            {
+                self.claims.push((*key, self.statements[*statement_index as usize].id));
             }
         }
     }
@@ -393,15 +407,16 @@ impl Ledger {
         self.entries[index] = Entry::Free;
     }
 
-    /// The job's statements and their rivals. Every read and claim must have been answered.
+    /// The job's statements and their conflicting claims. Every read and claim must be answered.
     /// A later claim gets a new statement, so the control log settles exactly the present ones.
     pub fn seal_statements(&mut self) -> (Vec<StatementId>, Vec<StatementId>) {
         self.sealed_count = self.statements.len();
         let current =
             self.statements.iter().filter(|s| !s.is_withdrawn && !s.entry_indexes.is_empty());
-        let mut rivals: BTreeSet<_> = current.clone().flat_map(|s| &s.rivals).copied().collect();
-        self.statements.iter().for_each(|statement| _ = rivals.remove(&statement.id));
-        (current.map(|statement| statement.id).collect(), rivals.into_iter().collect())
+        let mut conflicting_claims: BTreeSet<_> =
+            current.clone().flat_map(|s| &s.conflicting_claims).copied().collect();
+        self.statements.iter().for_each(|statement| _ = conflicting_claims.remove(&statement.id));
+        (current.map(|statement| statement.id).collect(), conflicting_claims.into_iter().collect())
     }
 
     /// Applies what the control log has decided. `earlier_bill` is the sum of the job's payments,
@@ -417,11 +432,20 @@ impl Ledger {
         for statement in self.statements.iter_mut().filter(|statement| !statement.is_withdrawn) {
             let indexes = match is_settled(statement.id) {
                 Some(true) => &mut paid_indexes,
-                None if statement.rivals.iter().all(|id| is_settled(*id) != Some(true)) => continue,
+                None if statement
+                    .conflicting_claims
+                    .iter()
+                    .all(|id| is_settled(*id) != Some(true)) =>
+                {
+                    continue;
+                }
                 _ => &mut contested_indexes,
             };
             statement.is_withdrawn = true;
             indexes.append(&mut statement.entry_indexes);
+        }
+        if !paid_indexes.is_empty() {
+            self.waived = WaivedTotals::default();
         }
         paid_indexes.into_iter().for_each(|index| self.remove_charge(index));
         self.repeat_claims(contested_indexes);
@@ -440,17 +464,13 @@ impl Ledger {
         self.lacks_cost
     }
 
-    /// The charged executions whose standing was inconclusive.
-    pub fn list_inconclusive_executions(&self) -> Vec<(Hash, PricedExecution)> {
-        let find_execution = |index: &usize| match self.entries.get_index(*index)? {
-            (key, Entry::Claimed { execution, .. }) => Some((*key, (*execution)?)),
-            _ => None,
-        };
-        self.inconclusive_indexes.iter().filter_map(find_execution).collect()
+    /// The job's price with its waived executions.
+    fn compute_spent_price(&self) -> u64 {
+        self.price().saturating_add(self.waived.price + self.earlier_bill.waived.price)
     }
 
     pub fn exceeds_budget(&self) -> bool {
-        let total = self.price().saturating_add(self.aborted_price);
+        let total = self.compute_spent_price().saturating_add(self.aborted_price);
         self.is_exhausted || self.budget.is_some_and(|budget| total > budget)
     }
 
@@ -486,10 +506,6 @@ impl Ledger {
         self.price + self.earlier_bill.price
     }
 
-    pub fn shared_work(&self) -> &BTreeMap<NodeIndex, SharedWork> {
-        &self.shared_work
-    }
-
     pub fn payment_count(&self) -> u32 {
         self.payment_count
     }
@@ -500,7 +516,7 @@ impl Ledger {
 
     /// The bill of the claimed keys, without `earlier_bill`.
     pub fn compute_open_bill(&self) -> Bill {
-        let mut bill = Bill::default();
+        let mut bill = Bill { waived: self.waived, ..Bill::default() };
         let executions = self.iterate_charges().filter_map(|(_, execution)| execution);
         executions.for_each(|execution| bill.add_execution(execution));
         bill

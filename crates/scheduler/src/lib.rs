@@ -22,8 +22,8 @@ mod worker_losses;
 mod worker_set;
 
 pub use aborts::{AbortReason, RetryReason, StepAbort};
-pub use bill::{Bill, ProcedureTotals};
-pub use ledger::{BlockStatements, Charge, Ledger, RecordedCost, SharedWork, Spending, Standing};
+pub use bill::{Bill, ProcedureTotals, WaivedTotals};
+pub use ledger::{BlockStatements, Charge, Ledger, PaymentStatus, RecordedCost, Spending};
 pub use messages::{
     AssignedStep, Assignment, Binding, ExecutionMode, FinishedStep, KnownValue, LazyLimits, Loan,
     MissingInput, Refusal, Report, Route, RunContext, RunId, StepReport, StepRequest, StepResult,

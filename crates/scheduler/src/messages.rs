@@ -6,9 +6,8 @@ use crate::{
 };
 use bytes::Bytes;
 use hashfold_model::{
-    Claim, CodeOrigin, CodeVariant, Cost, DiskId, Edge, Evidence, Handle, Hash, JobId, Limits,
-    Location, Map, NodeIndex, NodeList, Operation, Outcome, StatementId, StepIndex, TenantId,
-    Witness,
+    Claim, CodeOrigin, CodeVariant, DiskId, Edge, Evidence, Handle, Hash, JobId, Limits, Location,
+    Map, NodeIndex, NodeList, Operation, Outcome, StatementId, StepIndex, TenantId, Witness,
 };
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -26,8 +25,6 @@ pub struct LazyLimits {
     /// The blob that lists them.
     pub table: Handle,
     pub holder: NodeIndex,
-    /// The lowest value of each limit in the table.
-    pub minimum: Limits,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -54,8 +51,6 @@ pub struct RunContext {
     pub requires_whole_costs: bool,
     /// Changes when the job's earlier records may have lost their children's costs or their bytes.
     pub marker_seed: u64,
-    /// Earlier claims may be on other nodes than the usual holders, for any key.
-    pub searches_all_claims: bool,
     /// The number of thunks that one node may evaluate at run time for the job.
     pub thunk_limit: u64,
     /// Nodes that cache the descriptions of lazy arguments.
@@ -93,7 +88,6 @@ impl RunContext {
             requires_bytes: false,
             requires_whole_costs: false,
             marker_seed: 0,
-            searches_all_claims: false,
             thunk_limit,
             thunk_holders: NodeList::new(),
             lazy_limits: None,
@@ -105,30 +99,19 @@ impl RunContext {
         }
     }
 
-    /// Marks the record of an answer that the job has computed under `limits`. Such a record is a hit
-    /// whatever its cost says, since a recursion that misses its own results takes exponential time.
-    pub fn compute_marker(&self, limits: Limits) -> Claim {
-        let statement = StatementId::create_marker(&(self.job, self.marker_seed, limits));
-        Claim { tenant: self.tenant, statement }
+    /// Makes a record that the run has computed a memo hit of its tenant. A check may use any record,
+    /// so it writes none.
+    pub fn create_tenant_marker(&self) -> Option<Claim> {
+        (!self.is_check).then_some(Claim { tenant: self.tenant, statement: StatementId::EXECUTED })
     }
 
-    /// A check may use any record, so it marks only those whose bytes it has recomputed.
-    pub fn writes_markers(&self) -> bool {
-        !self.is_check || self.requires_bytes
-    }
-
-    /// Whether a step with `limits` would obtain the answer that has `cost`. The cost does not say
-    /// which part a lazy argument used, so all of it must fit in the limits of every lazy step.
-    pub fn is_within_limits(
-        &self,
-        cost: &Cost,
-        limits: Limits,
-        has_lazy_argument: impl FnOnce() -> bool,
-    ) -> bool {
-        let is_self_contained = cost.execution.is_some() && cost.children.is_empty();
-        let lazy_limits = (self.lazy_limits)
-            .filter(|_| !is_self_contained && !limits.is_unbounded() && has_lazy_argument());
-        cost.is_within(limits) && lazy_limits.is_none_or(|lazy| cost.is_within(lazy.minimum))
+    /// `Some` if the run rejects some of its tenant's records. It accepts those with this marker,
+    /// since a recursion that misses its own results takes exponential time.
+    pub fn compute_run_marker(&self) -> Option<Claim> {
+        (self.requires_bytes || self.requires_whole_costs && !self.is_check).then(|| Claim {
+            tenant: self.tenant,
+            statement: StatementId::create_marker(&(self.job, self.marker_seed)),
+        })
     }
 
     /// The witness of an execution in this run.
@@ -370,8 +353,6 @@ pub struct FinishedStep {
     pub is_unchecked_hit: bool,
     /// The step had [`ExecutionMode::Check`], and so used the code that the check asked for.
     pub is_check: bool,
-    /// The step used an answer that may need more than the step's limits.
-    pub exceeds_limits: bool,
     /// Three nodes have synced the value.
     pub is_durable: bool,
     /// The step's executions, and the answers of its thunks unless they were reported already.

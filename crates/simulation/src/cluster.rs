@@ -6,10 +6,11 @@ use crate::engine::FakeEngine;
 use crate::random::Random;
 use crate::scenario::Scenario;
 use hashfold_control::{
-    Bootstrap, ControlOptions, MemoryPermit, NodeDescriptor, Tuning, hash_token,
+    Bootstrap, ControlError, ControlOptions, MemoryPermit, NodeDescriptor, Tuning, hash_token,
 };
-use hashfold_model::{NodeIndex, ScaleOptions};
+use hashfold_model::{JobId, NodeIndex, ScaleOptions};
 use hashfold_node::{Node, NodeOptions};
+use hashfold_oracle::Bill;
 use hashfold_store::SimulatedDisk;
 use hashfold_transport::Tasks;
 use hashfold_transport::simulated::SimulatedNetwork;
@@ -148,6 +149,17 @@ impl Cluster {
         self.started_at + Duration::from_millis(timestamp_ms % CLOCK_SKEW_UNIT_MS)
     }
 
+    /// Returns what a finished job has waived, after checking that it was allowed to.
+    pub fn check_waiver(&self, node: &Node, job: JobId) -> Result<Bill, ControlError> {
+        let entry = node.control().get_job(job)?.ok_or(ControlError::Unavailable)?;
+        let end = entry.end.ok_or(ControlError::Unavailable)?;
+        let waived = hashfold_node::sum_payments(&node.control().list_payments(job)?).waived;
+        let waived = Bill { execution_count: waived.execution_count, price: waived.price };
+        let times = [entry.spec.submitted_at_ms, end.finished_at_ms];
+        self.checker.check_waiver(job, waived, times.map(|time| self.convert_timestamp(time)));
+        Ok(waived)
+    }
+
     pub fn list_machines(&self) -> Vec<NodeIndex> {
         self.machines.lock().keys().copied().collect()
     }
@@ -263,6 +275,7 @@ impl Cluster {
 
     /// Stops the nodes at one instant.
     pub async fn stop_nodes(&self, indexes: &[NodeIndex], kind: StopKind) {
+        self.checker.record_impaired_nodes(indexes);
         tracing::info!(?indexes, ?kind, "stopping nodes");
         let mut processes = Vec::new();
         for index in indexes {

@@ -81,7 +81,7 @@ pub struct JobStatus {
     pub transferred_bytes: u64,
     /// In credits.
     pub price: u64,
-    /// The job has ended, and a refund may still lower `price` and `execution_count`.
+    /// Always false: a finished job's price is final.
     pub is_price_provisional: bool,
     #[schema(value_type = u32)]
     pub coordinator: NodeIndex,
@@ -190,6 +190,12 @@ pub struct StepEstimate {
     pub is_answered: bool,
 }
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct WaivedUsage {
+    pub execution_count: u64,
+    pub price: u64,
+}
+
 /// One job's part of the bill.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct JobUsage {
@@ -199,6 +205,9 @@ pub struct JobUsage {
     /// Why `procedures` is incomplete, if it is.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub procedures_error: Option<String>,
+    /// Present if the job was not charged for some executions, since their records were unreachable or lost.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub waived: Option<WaivedUsage>,
     /// As in [`super::ListedJob`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ordinal: Option<u64>,

@@ -108,7 +108,6 @@ impl From<JobEntryV1> for JobEntry {
             coverage: old.coverage,
             is_cancel_requested: old.is_cancel_requested,
             end: old.end,
-            is_price_provisional: false,
         }
     }
 }

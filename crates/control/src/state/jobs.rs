@@ -181,17 +181,8 @@ impl<R: Records> Transaction<'_, R> {
         state.edit_tenant(spec.tenant)?.job_count += 1;
 
         let coverage = coverage.filter(|coverage| state.is_coverage_valid(coverage));
-        let (epoch, is_cancel_requested, end, is_price_provisional) = Default::default();
-        let job = JobEntry {
-            id,
-            spec,
-            coordinator,
-            epoch,
-            coverage,
-            is_cancel_requested,
-            end,
-            is_price_provisional,
-        };
+        let (epoch, is_cancel_requested, end) = Default::default();
+        let job = JobEntry { id, spec, coordinator, epoch, coverage, is_cancel_requested, end };
         let has_coordinator = state.has_coordinator(&job);
         Arc::make_mut(&mut state.unfinished_jobs).insert(id, Arc::new(job));
         if !has_coordinator {

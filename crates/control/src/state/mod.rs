@@ -75,6 +75,10 @@ pub struct State {
     /// after its current machine joined. Entries before format 5 add no index.
     pub machine_suspect_counts: Arc<BTreeMap<NodeIndex, u32>>,
     pub capacities: Arc<BTreeMap<NodeIndex, Resources>>,
+    /// The sum of the refunds in entries of format 6 or later.
+    pub refunded_price: u64,
+    /// The holders that may lack a claim. One that is marked down leaves, since it is then repaired.
+    pub bypassed_holders: Arc<BTreeSet<NodeIndex>>,
 }
 
 /// The entry could not be applied on this node. Applying it again to the earlier state is safe.
@@ -164,7 +168,10 @@ impl State {
                     results.push(ProposalResult { proposer, id, result });
                 }
             }
-            Payload::Liveness { down, up } => self.edit_membership().set_liveness(&down, &up),
+            Payload::Liveness { down, up } => {
+                Arc::make_mut(&mut self.bypassed_holders).retain(|node| !down.contains(node));
+                self.edit_membership().set_liveness(&down, &up)
+            }
             Payload::Admit(applicants) => {
                 let previous = self.membership.clone();
                 self.edit_membership().admit_learners(applicants);
@@ -234,6 +241,9 @@ impl<R: Records> Transaction<'_, R> {
             }
             Command::Accept { job, coverage } => self.accept_job(job, coverage)?,
             Command::Settle(settlement) => self.settle_statements(settlement)?,
+            Command::RecordBypassedHolders(nodes) => {
+                Arc::make_mut(&mut self.state.bypassed_holders).extend(nodes)
+            }
             Command::Refund(refund) => self.apply_refund(refund)?,
             Command::Cancel { job } => self.cancel_job(job)?,
             Command::RecordProgress { job, finished_step_count } => {

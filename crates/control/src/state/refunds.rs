@@ -1,8 +1,7 @@
-//! Provisional payments, and the refunds that make them final.
+//! The provisional payments of earlier releases, and the refunds that make them final.
 //!
-//! A job must end with any majority, so it may have to pay for a key whose earlier claims are
-//! unreachable. Such a payment enters its tenant's queue. Once the claims can be read, a `Refund`
-//! returns the price of each key that a statement with a lower serial had claimed.
+//! Those releases charged a key whose claims were unreachable, and queued the payment for a `Refund`.
+//! Nothing adds to a queue any more. This module replays their entries, and drains what they left.
 //!
 //! A refund is a row of its own. Rewriting the job's row would change what a replay reads.
 
@@ -16,7 +15,7 @@ use std::sync::Arc;
 /// The counters of one tenant's queue of provisional payments.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ProvisionalQueue {
-    /// The last entry with a payment that may have missed a rival, or been missed by one.
+    /// The last entry with a payment that had `is_inconclusive`.
     pub inconclusive_log_index: u64,
     pub added_count: u64,
     pub verified_count: u64,
@@ -81,6 +80,9 @@ impl<R: Records> Transaction<'_, R> {
             return Err(Rejection::StaleSettlement(job).into());
         }
         subtract_refund(&mut self.state.edit_tenant(tenant)?.totals, &amount);
+        if self.format_version >= 6 {
+            self.state.refunded_price += amount.price;
+        }
         let queues = Arc::make_mut(&mut self.state.provisional_queues);
         queues.entry(tenant).or_default().verified_count += 1;
         let record = Record { log_index: self.log_index, value: Value::Payment(amount) };
@@ -97,10 +99,11 @@ impl super::State {
 }
 
 impl Control {
-    /// The last applied entry, with the tenant's queue at that entry.
-    pub fn get_claim_baseline(&self, tenant: TenantId) -> (u64, ProvisionalQueue) {
+    /// The price of all finished jobs. A refund does not lower it, unless an earlier release made it.
+    pub fn sum_charged_credits(&self) -> u64 {
         let state = self.shared.state.borrow();
-        (state.position.index, state.get_provisional_queue(tenant))
+        let prices = state.tenants.iter().map(|tenant| tenant.totals.price);
+        prices.fold(state.refunded_price, u64::saturating_add)
     }
 
     /// The last entry that changed which disks may hold a record.
@@ -134,11 +137,10 @@ impl Control {
 
     /// One refund for each of the job's provisional payments that is verified, oldest first.
     pub fn list_refunds(&self, job: JobId) -> Result<Vec<Payment>, ControlError> {
-        self.read_payment_rows(|ordinal| derive_refund_key(job, ordinal))
+        self.read_payment_rows(u64::MAX, |ordinal| derive_refund_key(job, ordinal))
     }
 
-    /// Subtracts the refunds from the totals of a finished job, and notes whether more may follow.
-    /// `log_index` is that of its `Finish`.
+    /// Subtracts the refunds from the totals of a finished job. `log_index` is that of its `Finish`.
     pub(crate) fn apply_refunds(
         &self,
         entry: &mut JobEntry,
@@ -151,11 +153,8 @@ impl Control {
                 && state.get_provisional_queue(entry.spec.tenant).added_count == 0
         };
         let Some(end) = entry.end.as_mut().filter(|_| !is_unaffected) else { return Ok(()) };
-        let payments = self.list_payments(entry.id)?;
-        let provisional_count = payments.iter().filter(|payment| payment.is_provisional).count();
         let refunds = self.list_refunds(entry.id)?;
         refunds.iter().for_each(|refund| subtract_refund(&mut end.totals, refund));
-        entry.is_price_provisional = refunds.len() < provisional_count;
         Ok(())
     }
 }

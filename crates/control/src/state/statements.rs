@@ -1,7 +1,7 @@
 //! Decides which of a tenant's jobs pays for a step that several have claimed.
 //!
-//! Of two jobs that claim one key, at least one reads the other's claim and names its statement as
-//! a rival. If the rival settles first, this job is rejected. Otherwise this job voids the rival.
+//! Of two jobs that claim one key, at least one reads the other's claim and lists its statement as
+//! conflicting. If that statement settles first, this job is rejected. Otherwise this job voids it.
 //! The loser reads the claims again, and finds the key paid.
 //!
 //! A job pays before it publishes, since a large publication takes several entries and is free for
@@ -11,8 +11,9 @@ use super::{CommandError, Transaction};
 use crate::record::{Record, Records, Value, derive_payment_key, derive_statement_key};
 use crate::{Attachment, Control, ControlError, ProvisionalPayment, Rejection};
 use bytes::Bytes;
-use hashfold_model::{Hash, JobId, StatementId, TenantId};
+use hashfold_model::{Hash, JobId, NodeIndex, StatementId, TenantId};
 use serde::{Deserialize, Serialize};
+use std::{collections::BTreeSet, sync::Arc};
 
 /// A statement without a state is open. The first state is final.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,20 +32,20 @@ pub struct Payment {
     pub price: u64,
     /// Opaque to the control log.
     pub items: Bytes,
-    /// Set by the control log if a [`crate::Refund`] follows.
+    /// Only a payment of an earlier release has it. A [`crate::Refund`] follows.
     pub is_provisional: bool,
 }
 
 /// Why no other job pays for a settlement's keys.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Verification {
-    /// The last entry that the job had applied before it read any claim. The settlement is rejected
-    /// after a later inconclusive payment or change of the holders, since the job and a rival may
-    /// then have missed each other. `None` if `provisional_charges` has every key.
+    /// [`Control::get_placement_log_index`] before the job's first claim. The settlement is rejected
+    /// if that has changed, since two jobs may then have missed each other's claims. `None` if the
+    /// job has repeated the claims whose holders changed.
     pub baseline_log_index: Option<u64>,
-    /// The keys whose claims must be read again later.
+    /// Only earlier releases set it, to [`ProvisionalPayment::charges`].
     pub provisional_charges: Option<Attachment>,
-    /// A concurrent job and this one may have missed each other's claims.
+    /// Only earlier releases set it, to reject the tenant's concurrent settlements.
     pub is_inconclusive: bool,
 }
 
@@ -56,15 +57,15 @@ pub struct Settlement {
     pub payment: Payment,
     pub statements: Vec<StatementId>,
     /// The statements of the tenant that claim one of the same keys, and were open.
-    pub rivals: Vec<StatementId>,
+    pub conflicting_claims: Vec<StatementId>,
     pub verification: Verification,
 }
 
 impl Settlement {
     /// Confirms that `job` has exactly `payment_count` payments.
     pub fn create_guard(job: JobId, payment_count: u32) -> Self {
-        let (payment, statements, rivals, verification) = Default::default();
-        Self { job, ordinal: payment_count, payment, statements, rivals, verification }
+        let (payment, statements, conflicting_claims, verification) = Default::default();
+        Self { job, ordinal: payment_count, payment, statements, conflicting_claims, verification }
     }
 
     /// The guard for the state after this settlement.
@@ -83,7 +84,8 @@ impl<R: Records> Transaction<'_, R> {
     }
 
     pub(super) fn settle_statements(&mut self, settlement: Settlement) -> Result<(), CommandError> {
-        let Settlement { job, ordinal, mut payment, statements, rivals, verification } = settlement;
+        let Settlement { job, ordinal, mut payment, statements, conflicting_claims, verification } =
+            settlement;
         let rejection = || Rejection::StaleSettlement(job).into();
         let tenant = self.state.unfinished_jobs.get(&job).ok_or_else(rejection)?.spec.tenant;
         let serial = self.state.settlement_count + 1;
@@ -102,12 +104,15 @@ impl<R: Records> Transaction<'_, R> {
         if statements.is_empty() {
             return Ok(());
         }
-        let queue = self.state.get_provisional_queue(tenant);
-        let doubt_log_index = queue.inconclusive_log_index.max(self.state.placement_log_index);
-        if verification.baseline_log_index.is_some_and(|index| index < doubt_log_index) {
+        let mut min_log_index = self.state.placement_log_index;
+        if self.format_version < 6 {
+            let queue = self.state.get_provisional_queue(tenant);
+            min_log_index = min_log_index.max(queue.inconclusive_log_index);
+        }
+        if verification.baseline_log_index.is_some_and(|index| index < min_log_index) {
             return Err(rejection());
         }
-        for key in rivals.into_iter().map(|rival| derive_statement_key(tenant, rival)) {
+        for key in conflicting_claims.into_iter().map(|id| derive_statement_key(tenant, id)) {
             match self.find_settlement_record(key)? {
                 None => writes.push((key, void.clone())),
                 Some(state) if state == void => {}
@@ -129,20 +134,39 @@ impl<R: Records> Transaction<'_, R> {
 }
 
 impl Control {
+    /// The nodes whose lack of a claim proves nothing by itself.
+    pub fn get_bypassed_holders(&self) -> Arc<BTreeSet<NodeIndex>> {
+        self.shared.state.borrow().bypassed_holders.clone()
+    }
+
     /// The payments of `job` that this node has applied, oldest first.
     pub fn list_payments(&self, job: JobId) -> Result<Vec<Payment>, ControlError> {
-        self.read_payment_rows(|ordinal| derive_payment_key(job, ordinal))
+        self.list_payments_through(job, u64::MAX)
+    }
+
+    /// Like [`Self::list_payments`], without those of entries after `last_log_index`.
+    pub fn list_payments_through(
+        &self,
+        job: JobId,
+        last_log_index: u64,
+    ) -> Result<Vec<Payment>, ControlError> {
+        self.read_payment_rows(last_log_index, |ordinal| derive_payment_key(job, ordinal))
     }
 
     pub(super) fn read_payment_rows(
         &self,
+        last_log_index: u64,
         derive_key: impl Fn(u32) -> Hash,
     ) -> Result<Vec<Payment>, ControlError> {
         let mut payments = Vec::new();
         loop {
             let key = derive_key(payments.len() as u32);
             match self.shared.table.read_table(|table| table.get_record(key))? {
-                Some(Record { value: Value::Payment(payment), .. }) => payments.push(payment),
+                Some(Record { value: Value::Payment(payment), log_index })
+                    if log_index <= last_log_index =>
+                {
+                    payments.push(payment)
+                }
                 _ => return Ok(payments),
             }
         }

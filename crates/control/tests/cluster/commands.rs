@@ -230,11 +230,11 @@ async fn deletion_and_submission_exclude_each_other() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn only_one_of_two_rivals_settles_whichever_names_the_other() {
+async fn only_one_of_two_conflicting_claims_settles_whichever_names_the_other() {
     let cluster = Cluster::start(3).await;
-    let create_settlement = |job: u8, rivals: &[u64]| Settlement {
+    let create_settlement = |job: u8, conflicting_claims: &[u64]| Settlement {
         statements: vec![StatementId(job.into())],
-        rivals: rivals.iter().copied().map(StatementId).collect(),
+        conflicting_claims: conflicting_claims.iter().copied().map(StatementId).collect(),
         ..Settlement::create_guard(derive_job(job.into()), 0)
     };
     for (first, second) in [

@@ -7,7 +7,9 @@ use crate::extract::{Formats, Query};
 use crate::{Gateway, GatewayState};
 use axum::{Json, body::Body, extract::State, response::Response};
 use futures::StreamExt;
-use hashfold_client::api::{Estimate, JobQuery, JobUsage, ListedJob, ProcedureUsage, StepEstimate};
+use hashfold_client::api::{
+    Estimate, JobQuery, JobUsage, ListedJob, ProcedureUsage, StepEstimate, WaivedUsage,
+};
 use hashfold_client::graph_file::Retention;
 use hashfold_model::{Graph, GraphError};
 use hashfold_node as node;
@@ -81,7 +83,11 @@ async fn load_usage(
         }
         Err(error) => (Vec::new(), (status.price > 0).then(|| error.to_string())),
     };
-    JobUsage { status, procedures: convert_usage(items), procedures_error, ordinal }
+    let payments = gateway.node.control().list_payments(entry.id).unwrap_or_default();
+    let totals = node::sum_payments(&payments).waived;
+    let waived = (totals.execution_count > 0)
+        .then_some(WaivedUsage { execution_count: totals.execution_count, price: totals.price });
+    JobUsage { status, procedures: convert_usage(items), procedures_error, waived, ordinal }
 }
 
 pub fn convert_usage(items: Vec<node::ProcedureUsage>) -> Vec<ProcedureUsage> {

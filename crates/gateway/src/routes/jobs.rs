@@ -68,7 +68,7 @@ impl GatewayState {
             memo_hit_count,
             transferred_bytes,
             price,
-            is_price_provisional: status.is_price_provisional,
+            is_price_provisional: false,
             coordinator: status.coordinator,
             submitted_at_ms: status.submitted_at_ms,
             waiting_for: status.waiting_for,
@@ -187,7 +187,6 @@ impl GatewayState {
                 memo_hit_count: outputs.len() as u64,
                 ..JobTotals::default()
             },
-            is_price_provisional: false,
             finished_step_count: step_count,
             waiting_for: None,
             coordinator: self.node.transport().get_local_index(),

@@ -69,7 +69,8 @@ async fn create_receipt(
     let limits = limits.fold(graph.get_limits(step), Limits::combine_maximum);
     // I4: the receipt shows the results of the step's demands, so they are published too.
     let steps: Vec<_> = std::iter::once(step).chain(graph.iterate_demands(step)).collect();
-    let answers = gateway.node.jobs.publish_steps(caller.tenant, graph, &steps, &hashes).await;
+    let answers =
+        gateway.node.jobs.publish_steps(caller.tenant, graph.clone(), &steps, &hashes).await;
     let answers = answers.map_err(|error| ApiError::from_job_error(error, "the receipt"))?;
     let mut values = Map::<Hash, Handle>::default();
     for answer in answers {
@@ -89,8 +90,8 @@ async fn create_receipt(
         return Err(ApiError::new(code, message));
     }
     // A replay raises the other limits without a bound.
-    let fuel = limits.fuel.max(gateway.node.jobs.read_required_fuel(&hashes).await);
-    let limits = Limits { fuel, ..limits };
+    let fuel = gateway.node.billing.read_required_fuel(caller.tenant, &graph, &hashes).await;
+    let limits = Limits { fuel: limits.fuel.max(fuel), ..limits };
     let receipt = Receipt::new(&thunk, |hash| values[hash], limits, gateway.node.read_clock_ms());
     Ok(Json(receipt.sign(&gateway.signer)))
 }

@@ -221,6 +221,14 @@ impl Fixture {
             self.processes.lock()[*node].take().unwrap().wait().unwrap();
             self.recorder.declare_stop(*node);
         }
+        if self.processes.lock()[..self.node_count]
+            .iter()
+            .filter(|process| process.is_none())
+            .count()
+            >= 3
+        {
+            self.recorder.declare_outage();
+        }
     }
 
     /// Kills `nodes` and removes their data.

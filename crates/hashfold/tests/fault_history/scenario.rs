@@ -101,6 +101,9 @@ pub fn list_holders(fixture: &Fixture, bytes: &[u8]) -> Vec<usize> {
 pub fn partition_nodes(fixture: &Fixture, nodes: &[usize]) {
     fixture.log_action(&format!("cutting off {nodes:?}"));
     let other_nodes = fixture.list_other_nodes(nodes);
+    if nodes.len() >= 3 {
+        fixture.recorder.declare_outage();
+    }
     fixture.network.cut_links(nodes, &other_nodes);
     fixture.network.cut_links(&other_nodes, nodes);
 }

@@ -182,11 +182,16 @@ pub fn check_billing(history: &History, _: &Facts) -> Vec<String> {
                 let execution_count = bills.iter().map(|bill| bill.execution_count).sum();
                 let total =
                     Bill { execution_count, price: bills.iter().map(|bill| bill.price).sum() };
+                let waivers = bills.iter().filter(|_| history.has_outage).map(|bill| Bill {
+                    execution_count: bill.waived.execution_count,
+                    price: bill.waived.price,
+                });
+                let waived = waivers.fold(Bill::default(), Bill::add_bill);
                 let oracle = create_billing_oracle(history, event.get_interval());
                 is_exact = oracle.is_exact();
                 messages.extend(
                     oracle
-                        .check_total(total)
+                        .check_total(total, waived)
                         .err()
                         .map(|reason| format!("tenant {}: {reason}", event.tenant)),
                 );

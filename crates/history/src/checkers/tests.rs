@@ -319,7 +319,7 @@ fn a_created_tenant_pays_the_exact_price_and_ends_without_stored_bytes() {
             state: JobState::Succeeded,
             execution_count,
             price,
-            is_price_provisional: false,
+            waived: Default::default(),
         };
         add_event(&mut history, Request::ListJobs, Reply::Jobs(vec![bill]));
         add_event(&mut history, Request::MeasureStorage, Reply::StoredBytes(stored_bytes));

@@ -2,159 +2,33 @@
 //!
 //! [`Ledger`]: hashfold_scheduler::Ledger
 
+mod fuel;
+mod lost_claims;
+mod payments;
+
+pub(crate) use lost_claims::ChargedKey;
+pub use payments::sum_payments;
+pub(crate) use payments::{Ownership, Payments, create_payment};
+
 use crate::component::{Component, deref_to_services};
 use crate::services::Services;
 use crate::storage::Storage;
-use hashfold_control::{ControlError, Payment, ProvisionalPayment, StatementState};
-use hashfold_model::wire::{self, DecodeError};
-use hashfold_model::{
-    Claim, Hash, JobId, Limits, Map, PricedExecution, REPLICA_COUNT, Set, StatementId, StepRecord,
-    TenantId, Value,
-};
-use hashfold_replication::{Effort, PREVIOUS_VIEW_RETENTION, Unavailable};
-use hashfold_scheduler::{Bill, RecordedCost, RunContext, Standing};
-use serde::{Deserialize, Serialize};
+use hashfold_control::{Command, ControlError};
+use hashfold_model::{Claim, Hash, Set, StatementId, StepRecord, TenantId};
+use hashfold_replication::{Effort, PREVIOUS_VIEW_RETENTION, WrittenRecords};
+use hashfold_scheduler::{PaymentStatus, RecordedCost};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::time::Instant;
 
-const CHARGES_FORMAT_VERSION: u8 = 1;
-const ITEMS_FORMAT_VERSION: u8 = 1;
 /// With more claims of one tenant, a paid key's claims are replaced by a single one.
 const MAX_PAID_CLAIM_COUNT: usize = 4;
 /// Long enough for the control log to mark unreachable nodes down.
 const PARTITION_TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
-/// One tenant's payments, as this node's control log has them. It caches, so it is short-lived.
-pub(crate) struct Payments<'a> {
-    services: &'a Services,
-    tenant: TenantId,
-    statements: Map<StatementId, Option<StatementState>>,
-    has_paid: Map<JobId, bool>,
-}
-
-impl<'a> Payments<'a> {
-    pub fn new(services: &'a Services, tenant: TenantId) -> Self {
-        Self { services, tenant, statements: Map::default(), has_paid: Map::default() }
-    }
-
-    pub fn get_state(&mut self, id: StatementId) -> Result<Option<StatementState>, ControlError> {
-        if let Some(state) = self.statements.get(&id) {
-            return Ok(*state);
-        }
-        let state = self.services.control.get_statement_state(self.tenant, id)?;
-        self.statements.insert(id, state);
-        Ok(state)
-    }
-
-    fn get_standing(&mut self, record: &StepRecord) -> Result<Standing, ControlError> {
-        let (mut standing, tenant) = (Standing::default(), self.tenant);
-        for claim in iterate_claims(record, tenant) {
-            match self.get_state(claim.statement)? {
-                Some(StatementState::Settled { .. }) => standing.is_paid = true,
-                Some(StatementState::Void) => {}
-                None => standing.rivals.push(claim.statement),
-            }
-        }
-        standing.is_paid |= self.has_version_1_payer(record, None)?;
-        Ok(standing)
-    }
-
-    /// A job that was running at the upgrade claims its steps like any other.
-    fn has_version_1_payer(
-        &mut self,
-        record: &StepRecord,
-        excluded_job: Option<JobId>,
-    ) -> Result<bool, ControlError> {
-        let (mut is_paid, tenant) = (false, self.tenant);
-        for job in record.version_1_payers.iter().filter(|job| Some(**job) != excluded_job) {
-            if !self.has_paid.contains_key(job) {
-                let entry = self.services.control.get_job(*job)?;
-                self.has_paid.insert(
-                    *job,
-                    entry.is_some_and(|e| e.spec.tenant == tenant && e.end.is_some()),
-                );
-            }
-            is_paid |= self.has_paid[job];
-        }
-        Ok(is_paid)
-    }
-
-    /// Whether a claim in `record` was settled before `payment`.
-    pub fn is_paid_before(
-        &mut self,
-        record: &StepRecord,
-        payment: &ProvisionalPayment,
-    ) -> Result<bool, ControlError> {
-        let tenant = self.tenant;
-        for claim in iterate_claims(record, tenant) {
-            if let Some(StatementState::Settled { serial }) = self.get_state(claim.statement)?
-                && serial < payment.serial
-            {
-                return Ok(true);
-            }
-        }
-        self.has_version_1_payer(record, Some(payment.job))
-    }
-
-    /// False is safe: the claim that follows finds the payment.
-    pub fn is_paid(&mut self, record: &StepRecord) -> bool {
-        self.get_standing(record).is_ok_and(|standing| standing.is_paid)
-    }
-}
-
-/// The tenant's claims, without its markers.
-fn iterate_claims(record: &StepRecord, tenant: TenantId) -> impl Iterator<Item = &Claim> {
-    record.claims.iter().filter(move |claim| claim.tenant == tenant && !claim.statement.is_marker())
-}
-
 pub(crate) fn create_claim_record(tenant: TenantId, statement: StatementId) -> StepRecord {
     StepRecord { claims: [Claim { tenant, statement }].into(), ..StepRecord::default() }
-}
-
-fn merge_paid_claims(
-    tenant: TenantId,
-    claims: &[(Hash, StatementId)],
-    records: &mut [StepRecord],
-    paid_keys: &Set<Hash>,
-) {
-    for (_, record) in claims.iter().zip(records).filter(|((key, _), _)| paid_keys.contains(key)) {
-        record.merge(&create_claim_record(tenant, StatementId::PAID));
-    }
-}
-
-pub(crate) fn create_payment(bill: Bill) -> Payment {
-    let Bill { execution_count, price, procedures } = bill;
-    let items = wire::encode_versioned(ITEMS_FORMAT_VERSION, &procedures).into();
-    Payment { execution_count, price, items, is_provisional: false }
-}
-
-pub(crate) fn sum_payments(payments: &[Payment]) -> Bill {
-    let mut bill = Bill::default();
-    for Payment { execution_count, price, items, .. } in payments {
-        let procedures = wire::decode_versioned(ITEMS_FORMAT_VERSION, items).unwrap_or_default();
-        bill.add_bill(&Bill { execution_count: *execution_count, price: *price, procedures });
-    }
-    bill
-}
-
-/// The contents of [`ProvisionalPayment::charges`].
-#[derive(Serialize, Deserialize)]
-pub(crate) struct ProvisionalCharges {
-    /// One of the payment's statements. It also keeps two payments from sharing a stored object.
-    pub statement: StatementId,
-    pub executions: Vec<(Hash, PricedExecution)>,
-}
-
-impl ProvisionalCharges {
-    pub fn encode(&self) -> Vec<u8> {
-        wire::encode_versioned(CHARGES_FORMAT_VERSION, self)
-    }
-
-    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        wire::decode_versioned(CHARGES_FORMAT_VERSION, bytes)
-    }
 }
 
 /// Reads the costs of steps, and who has paid for them.
@@ -164,6 +38,7 @@ pub struct BillingParts {
     services: Services,
     storage: Storage,
     started_before_jobs: AtomicBool,
+    payment_indexes: lost_claims::PaymentIndexes,
 }
 
 deref_to_services!(BillingParts);
@@ -174,6 +49,7 @@ impl Billing {
             services: services.clone(),
             storage: storage.clone(),
             started_before_jobs: AtomicBool::new(false),
+            payment_indexes: Default::default(),
         });
         billing.tasks.spawn(billing.clone().detect_first_job());
         billing
@@ -203,105 +79,102 @@ impl Billing {
         }
     }
 
-    /// Whether `record` may answer a reduction of the run. An answer beyond `limits` would reveal
-    /// that another tenant has computed it, and one without a cost could not be billed.
-    pub(crate) fn is_usable_hit(
-        &self,
-        context: &RunContext,
-        record: &StepRecord,
-        (limits, values): (Limits, &[Value]),
-        is_paid: bool,
-    ) -> bool {
-        record.cost.as_ref().is_some_and(|cost| {
-            let has_lazy_argument = || values.iter().any(|value| value.get_thunk().is_some());
-            is_paid
-                || (!context.requires_whole_costs || cost.children.is_empty())
-                    && context.is_within_limits(cost, limits, has_lazy_argument)
-                || record.claims.contains(&context.compute_marker(limits))
-        })
-    }
-
     /// Merges all replicas if `is_exact`, and otherwise only for a key whose first has no cost.
     pub(crate) async fn read_costs(
         &self,
         tenant: TenantId,
         keys: Vec<Hash>,
         is_exact: bool,
-    ) -> Vec<RecordedCost> {
-        let mut records = match is_exact {
-            true => vec![None; keys.len()],
-            false => self.replication.read_step_records(&keys, Effort::Fast).await,
+    ) -> Vec<(Hash, RecordedCost)> {
+        let mut records = vec![StepRecord::default(); keys.len()];
+        if !is_exact {
+            let found = self.replication.read_step_records(&keys, Effort::Fast).await;
+            records = found.into_iter().map(Option::unwrap_or_default).collect();
+        }
+        let mut payments = Payments::new(self, tenant);
+        let mut has_cost = |record: &StepRecord| {
+            record.cost.is_some() && payments.get_ownership(record) != Ownership::Foreign
         };
-        let lacks_cost = |index: &usize| records[*index].as_ref().is_none_or(|r| r.cost.is_none());
-        let indexes: Vec<usize> = (0..keys.len()).filter(lacks_cost).collect();
-        let missed_keys: Vec<Hash> = indexes.iter().map(|index| keys[*index]).collect();
-        let found =
-            self.search_through_partition(&missed_keys, |record| record.cost.is_some()).await;
-        indexes.into_iter().zip(found).for_each(|(index, (record, _))| records[index] = record);
+        let indexes = (0..keys.len()).filter(|index| !has_cost(&records[*index])).collect();
+        self.complete_records(&keys, &mut records, indexes, has_cost).await;
 
         let mut payments = Payments::new(self, tenant);
-        let describe = |(key, record): (Hash, Option<StepRecord>)| {
-            let record = record.unwrap_or_default();
-            let executor = record.evidence.first().map(|evidence| evidence.node);
-            RecordedCost { key, is_paid: payments.is_paid(&record), executor, cost: record.cost }
+        let get_cost = |record: StepRecord| match (payments.get_ownership(&record), record.cost) {
+            (Ownership::Paid, _) => RecordedCost::Paid,
+            (Ownership::Unpaid, Some(cost)) => RecordedCost::Unpaid(cost),
+            _ => RecordedCost::Unreachable,
         };
-        keys.into_iter().zip(records).map(describe).collect()
+        keys.into_iter().zip(records.into_iter().map(get_cost)).collect()
     }
 
-    /// `records` are what the write of `claims` has just returned. Returns the standing of each key
-    /// that is paid, has a rival or is inconclusive.
-    pub(crate) async fn list_standings(
+    /// `written` is the reply to a write that begins with `claims`. Returns the status of each key,
+    /// unless it is unpaid and has no conflicting claim.
+    pub(crate) async fn list_statuses(
         &self,
-        context: &RunContext,
+        tenant: TenantId,
         claims: &[(Hash, StatementId)],
-        mut records: Vec<StepRecord>,
-    ) -> Vec<(Hash, Standing)> {
-        let inconclusive_keys = self.add_displaced_claims(context, claims, &mut records).await;
+        mut written: WrittenRecords,
+    ) -> Vec<(Hash, PaymentStatus)> {
+        if claims.is_empty() {
+            return Vec::new();
+        }
+        let keys: Vec<Hash> = claims.iter().map(|(key, _)| *key).collect();
+        let indexes = self.list_displaced_claims(keys.iter());
+        let mut unknown_indexes = self.repeat_stray_claims(tenant, claims, &mut written).await;
+        if !indexes.is_empty() && !self.has_single_job(tenant).await {
+            let mut payments = Payments::new(self, tenant);
+            let is_paid = |record: &StepRecord| payments.is_paid(record);
+            unknown_indexes
+                .extend(self.complete_records(&keys, &mut written.records, indexes, is_paid).await);
+        }
+        let unknown_keys = unknown_indexes.into_iter().map(|index| keys[index]).collect();
         loop {
-            match self.compute_standings(context.tenant, claims, &records, &inconclusive_keys) {
-                Ok(standings) => return standings,
+            match self.compute_statuses(tenant, claims, &written.records, &unknown_keys) {
+                Ok(statuses) => return statuses,
                 Err(error) => tracing::warn!(%error, "cannot read the state of a statement"),
             }
             tokio::time::sleep(RETRY_DELAY).await;
         }
     }
 
-    /// After failures, partitions or joins, a write may share no replica with another one. Returns
-    /// the keys for which a search does not make up for that.
-    async fn add_displaced_claims(
+    /// A concurrent job could miss a stray claim, and pay too. Returns the indexes that stay stray.
+    async fn repeat_stray_claims(
         &self,
-        context: &RunContext,
+        tenant: TenantId,
         claims: &[(Hash, StatementId)],
-        records: &mut [StepRecord],
-    ) -> Set<Hash> {
-        let lost_keys = self
-            .storage
-            .find_steps_with_lost_claims(context.tenant, claims.iter().map(|(key, _)| key))
-            .await;
-        merge_paid_claims(context.tenant, claims, records, &lost_keys);
-        let (tenant, is_stray) =
-            (context.tenant, self.replication.find_recent_stray_write().is_some());
-        let indexes = match context.searches_all_claims {
-            true => (0..claims.len()).collect(),
-            false => self.list_displaced_claims(claims.iter().map(|(key, _)| key)),
-        };
-        let keys: Vec<Hash> = indexes.iter().map(|index| claims[*index].0).collect();
-        if keys.is_empty() || !is_stray && self.has_single_job(tenant).await {
-            return Set::default();
+        written: &mut WrittenRecords,
+    ) -> Vec<usize> {
+        self.record_bypassed_holders(written).await;
+        let mut indexes = std::mem::take(&mut written.stray_indexes);
+        indexes.retain(|index| *index < claims.len());
+        let mut deadline = Instant::now() + PARTITION_TIMEOUT;
+        while !indexes.is_empty() && self.wait_for_retry(&mut deadline).await {
+            let create_record =
+                |index: &usize| (claims[*index].0, create_claim_record(tenant, claims[*index].1));
+            let reply =
+                self.write_claim_records(|| indexes.iter().map(create_record).collect()).await;
+            self.record_bypassed_holders(&reply).await;
+            for (index, record) in indexes.iter().zip(&reply.records) {
+                written.records[*index].merge(record);
+            }
+            indexes = reply.stray_indexes.iter().map(|offset| indexes[*offset]).collect();
         }
-        let results =
-            self.search_through_partition(&keys, |_| !self.storage.has_three_nodes_down()).await;
-        let mut unreachable_keys = Set::default();
-        for (index, (found, conclusion)) in indexes.into_iter().zip(results) {
-            records[index].merge(&found.unwrap_or_default());
-            unreachable_keys.extend(conclusion.err().map(|_| claims[index].0));
+        indexes
+    }
+
+    /// Keeps other jobs from taking the answer of a holder that lacks a claim as complete.
+    async fn record_bypassed_holders(&self, written: &WrittenRecords) {
+        loop {
+            let (recorded, view) = (self.control.get_bypassed_holders(), self.get_view());
+            let nodes = written.bypassed_holders.difference(&recorded).copied();
+            let nodes = Vec::from_iter(nodes.filter(|node| view.is_up(*node)));
+            if nodes.is_empty()
+                || self.control.propose(Command::RecordBypassedHolders(nodes)).await.is_ok()
+            {
+                return;
+            }
+            tokio::time::sleep(RETRY_DELAY).await;
         }
-        // This spares most refunds, and so keeps a provisional price close to the final one.
-        if !unreachable_keys.is_empty() {
-            let paid_keys = self.storage.find_paid_steps(tenant, unreachable_keys.clone()).await;
-            merge_paid_claims(tenant, claims, records, &paid_keys);
-        }
-        if is_stray { keys.into_iter().collect() } else { unreachable_keys }
     }
 
     /// If so, any other job reads the claims after this one has written its own.
@@ -310,62 +183,81 @@ impl Billing {
         is_single() && self.control.wait_for_read_barrier().await.is_ok() && is_single()
     }
 
-    /// Repeats a search while it is inconclusive for a record that is not `is_sufficient`, unless
-    /// three nodes are marked down. This node may be cut off, or the others may be starting.
-    async fn search_through_partition(
+    /// Merges every replica into the `records` at `indexes`. Returns the indexes of those that are
+    /// not `is_sufficient`, and of which unreachable nodes may have more.
+    pub(crate) async fn complete_records(
         &self,
         keys: &[Hash],
-        is_sufficient: impl Fn(&StepRecord) -> bool,
-    ) -> Vec<(Option<StepRecord>, Result<(), Unavailable>)> {
-        let deadline = Instant::now() + PARTITION_TIMEOUT;
+        records: &mut [StepRecord],
+        mut indexes: Vec<usize>,
+        mut is_sufficient: impl FnMut(&StepRecord) -> bool,
+    ) -> Vec<usize> {
+        let mut deadline = Instant::now() + PARTITION_TIMEOUT;
         loop {
-            let results = self.replication.search_step_records(keys).await;
-            let is_final = results.iter().all(|(record, conclusion)| {
-                conclusion.is_ok() || record.as_ref().is_some_and(&is_sufficient)
-            });
-            let view = self.get_view();
-            let down_count =
-                view.members().iter().filter(|m| !m.is_up && !view.is_stable(m.index)).count();
-            if is_final || down_count >= REPLICA_COUNT || Instant::now() >= deadline {
-                return results;
+            let searched_keys: Vec<Hash> = indexes.iter().map(|index| keys[*index]).collect();
+            let bypassed_holders = self.control.get_bypassed_holders();
+            let results =
+                self.replication.search_claim_records(&searched_keys, &bypassed_holders).await;
+            // A conclusive search ends with a read barrier.
+            if !self.control.get_bypassed_holders().is_subset(&bypassed_holders) {
+                continue;
             }
-            tokio::time::sleep(RETRY_DELAY).await;
+            for (index, (found, status)) in std::mem::take(&mut indexes).into_iter().zip(results) {
+                records[index].merge(&found.unwrap_or_default());
+                indexes
+                    .extend((status.is_err() && !is_sufficient(&records[index])).then_some(index));
+            }
+            // Unless the holders are marked down, they may be starting, or this node is cut off.
+            if indexes.iter().all(|index| self.replication.is_record_unreachable(&keys[*index]))
+                || !self.wait_for_retry(&mut deadline).await
+            {
+                return indexes;
+            }
         }
     }
 
-    fn compute_standings(
+    /// Returns false at `deadline`, which starts again if this node itself was cut off.
+    async fn wait_for_retry(&self, deadline: &mut Instant) -> bool {
+        tokio::time::sleep(RETRY_DELAY).await;
+        if !self.control.get_status().is_ready {
+            self.control.wait_until_ready().await;
+            *deadline = Instant::now() + PARTITION_TIMEOUT;
+        }
+        Instant::now() < *deadline
+    }
+
+    fn compute_statuses(
         &self,
         tenant: TenantId,
         claims: &[(Hash, StatementId)],
         records: &[StepRecord],
-        inconclusive_keys: &Set<Hash>,
-    ) -> Result<Vec<(Hash, Standing)>, ControlError> {
+        unknown_keys: &Set<Hash>,
+    ) -> Result<Vec<(Hash, PaymentStatus)>, ControlError> {
         let mut payments = Payments::new(self, tenant);
-        let (mut standings, mut compactions) = (Vec::new(), Vec::new());
+        let (mut statuses, mut compactions) = (Vec::new(), Vec::new());
         for ((key, statement), record) in claims.iter().zip(records) {
-            let mut standing = payments.get_standing(record)?;
-            standing.rivals.retain(|rival| rival != statement);
-            standing.is_inconclusive = inconclusive_keys.contains(key);
-            let claim_count = iterate_claims(record, tenant).count();
-            if standing.is_paid && claim_count > MAX_PAID_CLAIM_COUNT {
-                compactions.push((*key, create_claim_record(tenant, StatementId::PAID)));
-            }
-            if standing.is_paid || standing.is_inconclusive || !standing.rivals.is_empty() {
-                standings.push((*key, standing));
+            match payments.get_status(record)? {
+                PaymentStatus::Paid => {
+                    statuses.push((*key, PaymentStatus::Paid));
+                    if payments::iterate_claims(record, tenant).count() > MAX_PAID_CLAIM_COUNT {
+                        compactions.push((*key, create_claim_record(tenant, StatementId::PAID)));
+                    }
+                }
+                PaymentStatus::Unpaid { mut conflicting_claims } if !unknown_keys.contains(key) => {
+                    conflicting_claims.retain(|other| other != statement);
+                    if !conflicting_claims.is_empty() {
+                        statuses.push((*key, PaymentStatus::Unpaid { conflicting_claims }));
+                    }
+                }
+                _ => statuses.push((*key, PaymentStatus::Unknown)),
             }
         }
         if !compactions.is_empty() {
-            let node = self.clone();
+            let replication = self.replication.clone();
             // If this fails, the next job that claims the key repeats it.
-            self.tasks.spawn(async move {
-                // A refund depends on the order of the claims, which the single one does not show.
-                if node.control.wait_for_read_barrier().await.is_ok()
-                    && node.control.get_provisional_queue(tenant).count_pending() == 0
-                {
-                    node.replication.write_step_records(compactions).await.ok();
-                }
-            });
+            self.tasks
+                .spawn(async move { drop(replication.write_step_records(compactions).await) });
         }
-        Ok(standings)
+        Ok(statuses)
     }
 }

@@ -4,11 +4,12 @@ use super::Coordinator;
 use super::borrowing::BorrowedValues;
 use super::persistence::PersistenceQueue;
 use super::records::RecordQueue;
+use super::settlement::ClaimBaseline;
 use crate::rpc::{Assign, CALL_TIMEOUT, EndRun, Persistence};
 use crate::services::{Hold, Release};
 use hashfold_model::{Hash, Location, Map, NodeIndex, NodeList, StepIndex};
 use hashfold_scheduler::{
-    Progress, RecordedCost, Refusal, Report, RunId, Spending, Standing, WorkerStatus,
+    PaymentStatus, Progress, RecordedCost, Refusal, Report, RunId, Spending, WorkerStatus,
 };
 use hashfold_store::PinGuard;
 use std::{
@@ -47,8 +48,8 @@ pub(crate) enum Event {
     Report(NodeIndex, Arc<Report>),
     AssignmentReply { node: NodeIndex, status: Result<WorkerStatus, Refusal>, is_provisional: bool },
     Spending(StepIndex, Spending),
-    RecordsWritten(Vec<(Hash, Standing)>),
-    CostsRead(Vec<RecordedCost>),
+    RecordsWritten(Vec<(Hash, PaymentStatus)>),
+    CostsRead(Vec<(Hash, RecordedCost)>),
     Persisted(NodeIndex, Vec<(StepIndex, Persistence)>),
     Borrowed(BorrowedValues),
     Located { locations: Vec<(u32, Location)>, lost_hashes: hashfold_model::Set<Hash> },
@@ -88,8 +89,7 @@ pub(crate) struct RunDriver {
     /// The number of faults that `progress` reflects.
     fault_count: u64,
     pub(super) records: RecordQueue,
-    /// The last entry of the control log that this node had applied before any claim.
-    pub(super) baseline_log_index: u64,
+    pub(super) claim_baseline: ClaimBaseline,
     /// An assignment has failed since the last tick, so values may be lost.
     has_failed_call: bool,
     /// Objects that were found missing. A full disk would drop a literal or a thunk again.
@@ -126,7 +126,7 @@ impl RunDriver {
             last_unblocked_tick: now,
             fault_count: 0,
             records: RecordQueue::new(now),
-            baseline_log_index: 0,
+            claim_baseline: ClaimBaseline::new(coordinator),
             has_failed_call: false,
             pins: Map::default(),
             borrowed_values: Map::default(),
@@ -215,6 +215,15 @@ impl RunDriver {
         self.post_charges();
         self.renew_statements();
         self.progress.withdraw_incomplete_blocks();
+        self.wait_for_records().await;
+        if self.goal == RunGoal::Return {
+            self.repeat_moved_claims().await;
+            self.wait_for_records().await;
+            self.waive_lost_claims().await;
+        }
+    }
+
+    async fn wait_for_records(&mut self) {
         loop {
             self.read_costs();
             self.write_records(Instant::now(), true);
@@ -280,9 +289,9 @@ impl RunDriver {
                 self.has_failed_call |= matches!(status, Err(Refusal::Unavailable));
             }
             Event::Spending(step, spending) => self.progress.add_spending(step, spending),
-            Event::RecordsWritten(standings) => {
+            Event::RecordsWritten(statuses) => {
                 self.records.pending_write_count -= 1;
-                self.progress.ledger_mut().handle_standings(standings);
+                self.progress.ledger_mut().handle_statuses(statuses);
             }
             Event::CostsRead(costs) => {
                 self.records.pending_read_count -= 1;

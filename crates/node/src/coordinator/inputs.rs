@@ -2,7 +2,7 @@
 
 use super::Coordinator;
 use super::driver::{Event, RunDriver};
-use crate::billing::Payments;
+use crate::billing::{Ownership, Payments};
 use crate::services::PendingParts;
 use futures::future::{FutureExt, join_all};
 use hashfold_model::{DiagnosticBudget, Graph, Hash, Kind, Location, Map, Object, StepIndex};
@@ -138,8 +138,11 @@ impl Coordinator {
             let mut payments = Payments::new(&services, context.tenant);
             let mut summaries = Vec::with_capacity(records.iter().flatten().count());
             summaries.extend(steps.into_iter().zip(records).filter_map(|(step, record)| {
-                let is_paid = payments.is_paid(record.as_ref()?);
-                Some((step, RecordSummary::new(record?, &context, is_paid, &budget)))
+                let ownership = payments.get_ownership(record.as_ref()?);
+                let record =
+                    record.filter(|_| context.is_check || ownership != Ownership::Foreign)?;
+                let is_paid = ownership == Ownership::Paid;
+                Some((step, RecordSummary::new(record, &context, is_paid, &budget)))
             }));
             summaries
         })

@@ -84,22 +84,20 @@ impl Coordinator {
     pub(super) fn cache_limits_table(&self, mut entries: Vec<(Hash, Limits)>) -> LazyLimits {
         entries.sort_unstable_by_key(|(hash, _)| hash.0);
         let mut bytes = Vec::with_capacity(ENTRY_BYTES * entries.len());
-        let mut minimum = Limits::UNBOUNDED;
         for (hash, limits) in entries {
             let Limits { memory_bytes, fuel, output_bytes } = limits;
             bytes.extend(hash.0);
             bytes.extend([memory_bytes, fuel, output_bytes].map(u64::to_le_bytes).as_flattened());
-            minimum = minimum.combine_minimum(limits);
         }
         let object = Object::from_blob(bytes);
         let table = object.handle();
         self.store.insert_cached(object);
-        LazyLimits { table, holder: self.index, minimum }
+        LazyLimits { table, holder: self.index }
     }
 
     pub(crate) async fn load_limits_table(
         &self,
-        LazyLimits { table: handle, holder, .. }: LazyLimits,
+        LazyLimits { table: handle, holder }: LazyLimits,
         cache: &ThunkCache,
         meter: &TransferMeter,
     ) -> Result<LimitsTable, Stop> {

@@ -38,7 +38,7 @@ pub(crate) type Coordinator = Component<CoordinatorParts>;
 pub(crate) struct CoordinatorParts {
     services: Services,
     storage: Storage,
-    billing: Billing,
+    pub billing: Billing,
     pub fault_log: FaultLog,
     /// By the run's serial. A channel holds at most the reports of the run's assigned steps.
     senders: Mutex<Map<u64, mpsc::UnboundedSender<Event>>>,

@@ -62,8 +62,6 @@ pub(crate) struct Evaluated {
     pub outcomes: Vec<(Hash, Outcome, NodeList)>,
     /// The resolved keys of the applications that the outcomes used.
     pub answered_keys: Vec<Hash>,
-    /// An outcome may need more than the limits of the request.
-    pub exceeds_limits: bool,
     /// See [`Progress::has_partial_cost`].
     pub has_partial_cost: bool,
     pub charges: Vec<Charge>,
@@ -262,7 +260,7 @@ impl Coordinator {
         }
         driver.apply_faults();
         self.announce_faults(&mut driver.progress).await;
-        let result = collect_outcomes(&mut driver.progress, request.limits.inherited);
+        let result = collect_outcomes(&mut driver.progress);
         if is_complete && result.is_ok() {
             request
                 .cache
@@ -338,7 +336,7 @@ fn build_graph(
     (graph, hashes, roots.iter().map(|root| steps[root]).collect())
 }
 
-fn collect_outcomes(progress: &mut Progress, limits: Limits) -> Result<Evaluated, Stop> {
+fn collect_outcomes(progress: &mut Progress) -> Result<Evaluated, Stop> {
     match progress.find_final_abort() {
         Some(StepError::DeterminismFault) => return Err(Stop::Faulted),
         Some(StepError::Aborted(abort)) => return Err(Stop::Aborted(abort.clone())),
@@ -368,11 +366,9 @@ fn collect_outcomes(progress: &mut Progress, limits: Limits) -> Result<Evaluated
     let transferred_bytes =
         progress.iterate_worker_totals().map(|(_, t)| t.transferred_bytes).sum();
     let answered_keys = progress.list_answered_keys();
-    let exceeds_limits = progress.exceeds_limits(limits);
     Ok(Evaluated {
         outcomes,
         answered_keys,
-        exceeds_limits,
         has_partial_cost: progress.has_partial_cost(),
         charges: Vec::new(),
         transferred_bytes,

@@ -8,7 +8,7 @@ use super::driver::{Event, RunDriver};
 use crate::billing::create_claim_record;
 use crate::rpc::{DelegateRecords, RecordBatch};
 use hashfold_model::{Hash, Map, NodeIndex, StatementId, StepRecord};
-use hashfold_scheduler::{ComputationRecord, Standing};
+use hashfold_scheduler::{ComputationRecord, PaymentStatus};
 use std::{sync::Arc, time::Duration};
 use tokio::time::Instant;
 
@@ -70,12 +70,12 @@ impl Coordinator {
     pub(super) async fn write_delegated_records(
         &self,
         batch: Arc<RecordBatch>,
-    ) -> Option<Vec<(Hash, Standing)>> {
-        let records = self.write_records_once(batch.create_step_records()).await.ok()?;
-        if records.iter().any(StepRecord::has_conflict) {
+    ) -> Option<Vec<(Hash, PaymentStatus)>> {
+        let written = self.write_records_once(batch.create_step_records()).await.ok()?;
+        if written.records.iter().any(StepRecord::has_conflict) {
             return None;
         }
-        Some(self.billing.list_standings(&batch.context, &batch.claims, records).await)
+        Some(self.billing.list_statuses(batch.context.tenant, &batch.claims, written).await)
     }
 
     /// The nodes that write `record_count` records for this one, in turn. There are none if the
@@ -98,19 +98,19 @@ impl Coordinator {
         &self,
         batch: RecordBatch,
         delegates: &[NodeIndex],
-    ) -> Vec<(Hash, Standing)> {
+    ) -> Vec<(Hash, PaymentStatus)> {
         let batch = Arc::new(batch);
         let first = self.create_serial() as usize % delegates.len().max(1);
         for delegate in delegates.iter().cycle().skip(first).take(DELEGATE_ATTEMPT_COUNT) {
             let request = DelegateRecords(batch.clone());
             match self.transport.call(*delegate, request, DELEGATE_TIMEOUT).await {
-                Ok(Some(standings)) => return standings,
+                Ok(Some(statuses)) => return statuses,
                 Ok(None) => break,
                 Err(_) => {}
             }
         }
-        let records = self.write_records(|| batch.create_step_records()).await;
-        self.billing.list_standings(&batch.context, &batch.claims, records).await
+        let written = self.write_claim_records(|| batch.create_step_records()).await;
+        self.billing.list_statuses(batch.context.tenant, &batch.claims, written).await
     }
 }
 

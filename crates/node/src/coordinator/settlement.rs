@@ -1,15 +1,39 @@
 //! Feeds a job's ledger, and prepares the settlement that its `Finish` needs.
 
+use super::Coordinator;
 use super::driver::{Event, RunDriver, RunGoal};
-use crate::billing::{Payments, ProvisionalCharges, create_payment, sum_payments};
+use crate::billing::{ChargedKey, Payments, create_payment, sum_payments};
 use crate::types::JobError;
 use hashfold_control::{Settlement, StatementState, Verification};
-use hashfold_model::{Kind, wire};
-use hashfold_scheduler::RunContext;
+use hashfold_model::{ClusterView, Hash, Kind, Map, wire};
+use hashfold_scheduler::PaymentStatus;
+use std::{sync::Arc, time::Duration};
 
-/// About 40,000 procedures. The items of a larger payment are only in the report.
-const MAX_ITEMS_BYTES: usize = 1 << 20;
 const MAX_READ_COUNT: u32 = 4;
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// The placement of records in which a job has compared its claims with those of other jobs.
+pub(super) struct ClaimBaseline {
+    placement_log_index: u64,
+    view: Arc<ClusterView>,
+    /// A read barrier has followed the claims, so no later change of the placement concerns them.
+    is_confirmed: bool,
+}
+
+impl ClaimBaseline {
+    pub fn new(coordinator: &Coordinator) -> Self {
+        let placement_log_index = coordinator.control.get_placement_log_index();
+        Self { placement_log_index, view: coordinator.get_view(), is_confirmed: false }
+    }
+}
+
+fn has_equal_holders(views: [&ClusterView; 2], key: &Hash) -> bool {
+    let [first, second] = views.map(|view| {
+        let get_disk = |node| (node, view.find_member(node).map(|member| member.incarnation));
+        view.select_holders(key.get_prefix()).into_iter().map(get_disk)
+    });
+    first.eq(second)
+}
 
 impl RunDriver {
     pub(super) fn open_ledger(&mut self) {
@@ -17,11 +41,7 @@ impl RunDriver {
             (self.progress.context().job, self.coordinator.index, self.coordinator.create_serial());
         let has_bill = self.goal == RunGoal::Return;
         let seed = has_bill.then(|| Kind::Blob.hash_bytes(&wire::encode(&fields)));
-        let (log_index, queue) =
-            self.coordinator.control.get_claim_baseline(self.progress.context().tenant);
-        self.baseline_log_index = log_index;
-        // The claims of a provisional payment may be on substitutes alone.
-        self.progress.open_ledger(seed, queue.count_pending() > 0);
+        self.progress.open_ledger(seed);
         if has_bill {
             self.renew_statements();
         }
@@ -65,44 +85,59 @@ impl RunDriver {
             });
     }
 
+    /// After a change of the members, a concurrent job may have claimed a key on other nodes than
+    /// this job did. Call it once every claim is acknowledged.
+    pub(super) async fn repeat_moved_claims(&mut self) {
+        let (control, baseline) = (&self.coordinator.control, &mut self.claim_baseline);
+        if control.get_placement_log_index() == baseline.placement_log_index {
+            return;
+        }
+        while control.wait_for_read_barrier().await.is_err() {
+            tokio::time::sleep(RETRY_DELAY).await;
+        }
+        let view = self.coordinator.get_view();
+        let has_moved = |key: &Hash| !has_equal_holders([&baseline.view, &view], key);
+        let step_count = self.progress.graph().step_count();
+        let ledger = self.progress.ledger_mut();
+        self.coordinator.run_in_place(step_count, || ledger.repeat_moved_claims(has_moved));
+        (baseline.view, baseline.is_confirmed) = (view, true);
+    }
+
+    /// Waives the charged keys for which a payment may have been lost with all its replicas.
+    pub(super) async fn waive_lost_claims(&mut self) {
+        let (billing, progress) = (&self.coordinator.billing, &self.progress);
+        let Some(losses) = billing.wait_for_losses().await else { return };
+        let keys = self.coordinator.run_in_place(progress.graph().step_count(), || {
+            let steps = progress.demanded_steps().iter();
+            let steps: Map<u64, _> = (steps.map(|step| (progress.get_key_prefix(*step), *step)))
+                .filter(|(prefix, _)| losses.is_lost(*prefix))
+                .collect();
+            let describe_key = |(key, execution): (Hash, Option<_>)| {
+                let execution = execution.filter(|_| losses.is_lost(key.get_prefix()))?;
+                let step = steps.get(&key.get_prefix());
+                let operation = step.map(|step| progress.graph().get_operation(*step));
+                Some(ChargedKey::new(key, execution, operation))
+            };
+            progress.ledger().iterate_charges().filter_map(describe_key).collect()
+        });
+        let keys = billing.list_lost_claims(progress.context().tenant, &losses, keys).await;
+        let statuses = keys.into_iter().map(|key| (key, PaymentStatus::Unknown));
+        self.progress.ledger_mut().handle_statuses(statuses.collect());
+    }
+
     /// Call it after `flush_records`. The ledger's totals are the job's price once this is settled.
     pub async fn seal_settlement(&mut self) -> Result<Settlement, JobError> {
-        let RunContext { job, tenant, .. } = *self.progress.context();
+        let job = self.progress.context().job;
         let ledger = self.progress.ledger_mut();
         if ledger.is_overdrawn() {
             return Err(JobError::Unavailable("an earlier run has spent the budget".into()));
         }
-        let (statements, rivals) = ledger.seal_statements();
-        let mut payment = create_payment(ledger.compute_open_bill());
-        if payment.items.len() > MAX_ITEMS_BYTES {
-            payment.items.clear();
-        }
-        let (control, baseline) = (&self.coordinator.control, self.baseline_log_index);
-        let has_new_holders = control.get_placement_log_index() > baseline;
-        let is_outdated = has_new_holders
-            || control.get_provisional_queue(tenant).inconclusive_log_index > baseline;
-        let mut executions = ledger.list_inconclusive_executions();
-        let is_inconclusive = has_new_holders || !executions.is_empty();
-        if is_outdated {
-            let charges = ledger.iterate_charges();
-            executions = charges.filter_map(|(key, execution)| Some((key, execution?))).collect();
-        }
-        let ordinal = ledger.payment_count();
-        let provisional_charges = match statements.first().filter(|_| !executions.is_empty()) {
-            Some(&statement) => {
-                let bytes = ProvisionalCharges { statement, executions }.encode();
-                Some(
-                    self.coordinator
-                        .storage
-                        .store_attachment(tenant, self.progress.context().job, bytes.into())
-                        .await?,
-                )
-            }
-            None => None,
-        };
-        let baseline_log_index = (!is_outdated).then_some(baseline);
-        let verification =
-            Verification { baseline_log_index, provisional_charges, is_inconclusive };
-        Ok(Settlement { job, ordinal, payment, statements, rivals, verification })
+        let (statements, conflicting_claims) = ledger.seal_statements();
+        let (ordinal, payment) =
+            (ledger.payment_count(), create_payment(ledger.compute_open_bill()));
+        let ClaimBaseline { placement_log_index, is_confirmed, .. } = self.claim_baseline;
+        let baseline_log_index = (!is_confirmed).then_some(placement_log_index);
+        let verification = Verification { baseline_log_index, ..Verification::default() };
+        Ok(Settlement { job, ordinal, payment, statements, conflicting_claims, verification })
     }
 }

@@ -62,7 +62,7 @@ impl<'a> ProgressObserver<'a> {
 
     fn update_status(&mut self, progress: &mut Progress) {
         let view = self.jobs.get_view();
-        // Fewer bytes move if another tenant has executed a step or stores an input. The first
+        // Fewer bytes move if another tenant has stored or cached the same bytes. The first
         // tenant can read that from the nodes' metrics anyway.
         let counts_transfers = progress.context().tenant == OPERATOR_TENANT;
         let create_totals = |(node, totals): (_, hashfold_scheduler::WorkerStatus)| NodeTotals {
@@ -73,12 +73,9 @@ impl<'a> ProgressObserver<'a> {
             waiting_us: totals.waiting_us,
             transferred_bytes: if counts_transfers { totals.transferred_bytes } else { 0 },
         };
-        let mut workers: BTreeMap<_, _> = progress.iterate_worker_totals().collect();
-        let shared_work = progress.ledger().shared_work();
-        shared_work.keys().for_each(|node| _ = workers.entry(*node).or_default());
-        let mut nodes: Vec<NodeTotals> = workers.into_iter().map(create_totals).collect();
+        let workers: BTreeMap<_, _> = progress.iterate_worker_totals().collect();
+        let nodes: Vec<NodeTotals> = workers.into_iter().map(create_totals).collect();
         let elapsed_us = self.start_time.elapsed().as_micros() as u64;
-        self.live.add_shared_work(&mut nodes, shared_work, elapsed_us);
         let sample = TimelineSample {
             elapsed_us,
             executing_us: nodes.iter().map(|node| node.executing_us).sum(),

@@ -11,25 +11,10 @@ use hashfold_control::Lookup;
 use hashfold_model::{
     Edge, Graph, GraphBuilder, Hash, JobId, Kind, Label, Map, StepIndex, TenantId,
 };
-use hashfold_replication::Effort;
 use hashfold_scheduler::{CheckPurpose, Progress, RunContext, StepResolution, mark_ancestors};
 use std::{collections::BTreeSet, sync::Arc};
 
-const RECORD_BATCH_KEY_COUNT: usize = 16_384;
-
 impl Jobs {
-    /// Fuel that suffices for each recorded execution of `computations`. A job's own limit may be
-    /// lower, since it does not apply to its tenant's earlier results.
-    pub async fn read_required_fuel(&self, computations: &[Hash]) -> u64 {
-        let mut fuel = 0;
-        for keys in computations.chunks(RECORD_BATCH_KEY_COUNT) {
-            let records = self.replication.read_step_records(keys, Effort::Thorough).await;
-            let costs = records.into_iter().filter_map(|record| record?.cost);
-            fuel = costs.map(|cost| cost.required_limits.to_bounded().fuel).fold(fuel, u64::max);
-        }
-        fuel
-    }
-
     /// Returns the step's outcome through a job, which recomputes it if its bytes are gone.
     pub async fn evaluate_step(
         &self,

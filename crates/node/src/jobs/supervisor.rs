@@ -96,7 +96,7 @@ impl Jobs {
             timeline_copies: Mutex::default(),
         });
         jobs.start_supervisor();
-        jobs.tasks.spawn(jobs.clone().verify_provisional_payments());
+        jobs.tasks.spawn(jobs.clone().refund_provisional_payments());
         jobs
     }
 

@@ -7,8 +7,7 @@ use crate::rpc::{LoadTimeline, SaveTimeline};
 use crate::types::{NodeTotals, Timeline, TimelineSample};
 use futures::future::join_all;
 use hashfold_control::JobEntry;
-use hashfold_model::{JobId, NodeIndex, NodeList, Set};
-use hashfold_scheduler::SharedWork;
+use hashfold_model::{JobId, NodeList, Set};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -72,30 +71,6 @@ impl NodeTotals {
 }
 
 impl LiveJob {
-    /// Shows the unpaid memo hits as executions of the current run, which is `elapsed_us` old, so
-    /// that they reveal no more about other tenants than the job's duration does.
-    pub(super) fn add_shared_work(
-        &self,
-        nodes: &mut [NodeTotals],
-        shared_work: &BTreeMap<NodeIndex, SharedWork>,
-        elapsed_us: u64,
-    ) {
-        let history = self.history.lock();
-        let earlier_nodes = &history.timeline.nodes;
-        let running_us = elapsed_us.saturating_sub(self.status.lock().timeline.planning_us);
-        for totals in nodes {
-            let Some(work) = shared_work.get(&totals.node) else { continue };
-            // The steps of the job's earlier runs are unpaid hits too, but the history has them.
-            let earlier = earlier_nodes.binary_search_by_key(&totals.node, |totals| totals.node);
-            let earlier_count = earlier.map_or(0, |index| earlier_nodes[index].execution_count);
-            let count = work.execution_count.saturating_sub(earlier_count);
-            let idle_us = (running_us * u64::from(totals.slot_count))
-                .saturating_sub(totals.executing_us + totals.waiting_us);
-            totals.execution_count += count;
-            totals.executing_us += idle_us.min(work.executing_us / work.execution_count * count);
-        }
-    }
-
     /// The timeline of the job's whole life.
     pub fn build_timeline(&self) -> Timeline {
         let (history, current) = (self.history.lock(), self.status.lock().timeline.clone());

@@ -132,9 +132,17 @@ impl Losses {
         self.lost_ranges[..count].last().is_some_and(|(_, last)| position <= *last)
     }
 
-    /// Grows with each loss.
-    pub fn count_lost_segments(&self) -> usize {
-        self.lost_ranges.len()
+    /// Whether an acknowledged write to `position` may be gone.
+    pub fn is_lost(&self, position: Position) -> bool {
+        self.was_lost(position) || self.is_newly_lost(position)
+    }
+
+    /// The members had lost the disks of every lost segment by this entry of the control log.
+    pub fn get_loss_log_index(&self) -> u64 {
+        match self.new_lost_segments.is_empty() {
+            true => self.ledger.view_version,
+            false => self.view.version(),
+        }
     }
 
     /// The view's lost disks whose repair the ledger shows as complete.

@@ -8,6 +8,7 @@ mod stopping;
 
 pub(crate) use health::GetHealth;
 pub use health::{HealthReport, HealthSurvey};
+pub(crate) use losses::Losses;
 
 use crate::component::{Component, deref_to_services};
 use crate::services::Services;

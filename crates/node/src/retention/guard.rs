@@ -52,15 +52,11 @@ pub(super) fn create_contention_error() -> JobError {
     create_unavailable_error(format!("removals overtook the request {MAX_ATTEMPT_COUNT} times"))
 }
 
-/// The hashes of the stored reports and provisional charges in `commands`, nested batches included.
+/// The hashes of the stored reports in `commands`, nested batches included.
 fn list_attachments(commands: &[Command]) -> Vec<Hash> {
     let list_hashes = |command: &Command| match command {
         Command::Batch(commands) => list_attachments(commands),
         Command::Finish { end, .. } => Vec::from_iter(find_stored_hash(&end.report)),
-        Command::Settle(settlement) => {
-            let charges = settlement.verification.provisional_charges.as_ref();
-            Vec::from_iter(charges.and_then(find_stored_hash))
-        }
         _ => Vec::new(),
     };
     commands.iter().flat_map(list_hashes).collect()

@@ -2,6 +2,7 @@
 
 use super::Services;
 use hashfold_model::{Hash, StepRecord};
+use hashfold_replication::{Unavailable, WrittenRecords};
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -14,11 +15,19 @@ impl Services {
         &self,
         create_records: impl Fn() -> Vec<(Hash, StepRecord)>,
     ) -> Vec<StepRecord> {
+        self.write_claim_records(create_records).await.records
+    }
+
+    /// Like [`Self::write_records`], with the whole reply.
+    pub(crate) async fn write_claim_records(
+        &self,
+        create_records: impl Fn() -> Vec<(Hash, StepRecord)>,
+    ) -> WrittenRecords {
         let start_time = Instant::now();
         loop {
             let records = create_records();
             if records.is_empty() {
-                return Vec::new();
+                return WrittenRecords::default();
             }
             match self.write_records_once(records).await {
                 Ok(records) => return records,
@@ -41,9 +50,9 @@ impl Services {
     pub(crate) async fn write_records_once(
         &self,
         mut records: Vec<(Hash, StepRecord)>,
-    ) -> Result<Vec<StepRecord>, hashfold_replication::Unavailable> {
+    ) -> Result<WrittenRecords, Unavailable> {
         let now_ms = self.read_clock_ms();
         records.iter_mut().for_each(|(_, record)| record.set_recording_time(now_ms));
-        self.replication.write_step_records(records).await
+        self.replication.write_claim_records(records).await
     }
 }

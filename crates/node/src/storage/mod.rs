@@ -6,7 +6,6 @@ mod graph_limits;
 mod job_inputs;
 mod locate;
 mod lost_objects;
-mod paid_steps;
 mod policy;
 mod queries;
 mod recent_inputs;
@@ -19,7 +18,6 @@ pub use locate::ObjectStatus;
 use crate::component::{Component, deref_to_services};
 use crate::maintenance::Maintenance;
 use crate::services::Services;
-use paid_steps::LostClaimCache;
 use parking_lot::Mutex;
 use recent_inputs::RecentInputs;
 
@@ -30,7 +28,6 @@ pub struct StorageParts {
     services: Services,
     pub(crate) maintenance: Maintenance,
     pub(crate) recent_inputs: Mutex<RecentInputs>,
-    pub(crate) lost_claims: LostClaimCache,
 }
 
 deref_to_services!(StorageParts);
@@ -41,7 +38,6 @@ impl Storage {
             services: services.clone(),
             maintenance: maintenance.clone(),
             recent_inputs: Mutex::default(),
-            lost_claims: LostClaimCache::default(),
         });
         storage.register(|storage, _, request| storage.store_delegated_attachment(request));
         services.tasks.spawn(storage.clone().restore_missing_objects());

@@ -173,8 +173,6 @@ pub struct JobStatus {
     pub label: Option<String>,
     pub state: JobState,
     pub totals: JobTotals,
-    /// The job has ended, and a refund may still lower its totals.
-    pub is_price_provisional: bool,
     pub finished_step_count: u64,
     pub waiting_for: Option<String>,
     pub coordinator: NodeIndex,
@@ -202,7 +200,6 @@ impl JobStatus {
             label: options.label,
             state,
             totals: entry.end.as_ref().map_or(initial_totals, |end| end.totals),
-            is_price_provisional: entry.is_price_provisional,
             finished_step_count: if state == JobState::Succeeded { step_count } else { 0 },
             waiting_for: None,
             coordinator: entry.coordinator,

@@ -74,7 +74,6 @@ impl Continuation {
         evaluated: &Result<Evaluated, Stop>,
     ) -> Result<(), Stop> {
         let evaluated = evaluated.as_ref().map_err(Stop::clone)?;
-        self.exceeds_limits |= evaluated.exceeds_limits || evaluated.has_partial_cost;
         self.has_partial_children |= evaluated.has_partial_cost;
         self.children.extend_from_slice(&evaluated.answered_keys);
         self.charges.extend_from_slice(&evaluated.charges);
@@ -250,9 +249,8 @@ impl Worker {
         }
         let mut records =
             self.replication.read_step_records(&[continuation.key], Effort::Fast).await;
-        let reduction = (continuation.limits, &continuation.values[..]);
         let Hit { evidence, cost, is_paid, hold, .. } =
-            match self.find_usable_hit(task, reduction, records.pop().flatten()).await {
+            match self.find_usable_hit(task, records.pop().flatten()).await {
                 Ok(hit) => hit,
                 Err(Miss::NoOutcome) => return Resumption::Execute,
                 Err(Miss::PaidOutcome) => {

@@ -4,7 +4,7 @@
 //! any caller, so whoever finds an outcome finds the whole chain.
 
 use super::execution::TailCall;
-use hashfold_model::{Cost, Hash, Limits, rules};
+use hashfold_model::{Cost, Hash, rules};
 
 /// Links that skip this many tail calls let a reader fetch a long chain in few rounds.
 const SKIP_LENGTHS: [usize; 3] = [16, 256, 4096];
@@ -41,6 +41,6 @@ impl StepCosts {
 }
 
 /// The cost under the resolved key of an application that returned a thunk.
-pub(super) fn create_caller_cost(key: &Hash, limits: Limits) -> Cost {
-    Cost::new(None, vec![rules::compute_tail_call_key(key)], limits)
+pub(super) fn create_caller_cost(key: &Hash) -> Cost {
+    Cost::new(None, vec![rules::compute_tail_call_key(key)])
 }

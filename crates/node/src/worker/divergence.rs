@@ -32,7 +32,6 @@ impl Worker {
         }
         if continuation.divergence.is_some() {
             continuation.limits = continuation.limits.to_bounded();
-            continuation.exceeds_limits = true;
         }
     }
 

@@ -30,7 +30,7 @@ pub(super) struct TailCall {
     pub procedure: Hash,
     /// Its children lack the next reduction.
     pub cost: Cost,
-    pub marker: Option<Claim>,
+    pub run_marker: Option<Claim>,
 }
 
 /// Everything needed to resume a step by replay: the current reduction, and what it has awaited.
@@ -41,8 +41,6 @@ pub(crate) struct Continuation {
     pub(super) key: Hash,
     /// The step's limits, or those of the latest lazy step that it has tail-called.
     pub(super) limits: Limits,
-    /// The step has used an answer that may need more than its own limits.
-    pub(super) exceeds_limits: bool,
     /// The lazy arguments of the current reduction, once they are needed.
     pub(super) received_thunks: OnceLock<Arc<Set<Hash>>>,
     /// The thunks that the current reduction has created, if it has also received some.
@@ -105,7 +103,6 @@ impl Continuation {
             operation: task.operation.clone(),
             values: task.values.clone(),
             limits: task.limits,
-            exceeds_limits: false,
             received_thunks: OnceLock::new(),
             created_thunks: None,
             usage: Usage::default(),
@@ -160,8 +157,7 @@ impl Continuation {
             usage: self.usage,
         });
         self.hit_cost = None;
-        let limits = self.get_required_limits(self.limits);
-        let mut cost = Cost::new(execution, std::mem::take(&mut self.children), limits);
+        let mut cost = Cost::new(execution, std::mem::take(&mut self.children));
         if std::mem::take(&mut self.has_partial_children) {
             cost.mark_partial();
         }
@@ -309,8 +305,8 @@ impl Worker {
             (Ok(Completion::TailCall { thunk, references }), _) => {
                 let procedure = continuation.find_procedure().unwrap_or_default();
                 let (key, cost) = (continuation.key, continuation.take_cost());
-                let marker = continuation.compute_marker(task);
-                continuation.tail_calls.push(TailCall { key, thunk, procedure, cost, marker });
+                let run_marker = continuation.compute_run_marker(task);
+                continuation.tail_calls.push(TailCall { key, thunk, procedure, cost, run_marker });
                 continuation.tail_call_price +=
                     std::mem::take(&mut continuation.usage).compute_price();
                 continuation.record_handles(&references);
@@ -436,7 +432,6 @@ impl Worker {
                     continuation,
                     (outcome, diagnostic),
                     (self.index, holders),
-                    executing,
                 );
                 state.complete_step(completed, (is_local, hold), Some(executing));
             }

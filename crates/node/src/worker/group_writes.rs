@@ -95,7 +95,7 @@ impl Worker {
             combined.extend(records);
         }
         let Ok(replies) = self.write_records_once(combined).await else { return };
-        let mut replies = replies.into_iter();
+        let mut replies = replies.records.into_iter();
         for (claims, sender) in requests {
             let displaced_indexes =
                 self.billing.list_displaced_claims(claims.iter().map(|(key, _)| key));
@@ -116,7 +116,10 @@ fn list_changed_records(
     let is_changed = |(index, record): &(usize, StepRecord)| {
         record.has_conflict()
             || !record.diagnostic.is_empty()
-            || !claims[*index].1.iter().all(|claim| record.is_sole_claim(*claim))
+            || !claims[*index]
+                .1
+                .iter()
+                .all(|claim| claim.statement.is_marker() || record.is_sole_claim(*claim))
     };
     replies.take(claims.len()).enumerate().filter(is_changed).collect()
 }

@@ -1,10 +1,10 @@
-//! The limits of a step's current reduction, and what its records may say about them.
+//! The limits of a step's current reduction.
 
 use super::execution::Continuation;
 use super::{Task, Worker};
 use crate::coordinator::ThunkLimits;
 use crate::types::Stop;
-use hashfold_model::{Claim, Cost, Hash, Limits, Set, Thunk, Value};
+use hashfold_model::{Hash, Limits, Set, Thunk, Value};
 use std::sync::Arc;
 
 impl Continuation {
@@ -37,27 +37,7 @@ impl Continuation {
 
     /// Notes that the current reduction is known to finish.
     pub(super) fn lift_limits(&mut self) {
-        (self.limits, self.exceeds_limits) = (Limits::UNBOUNDED, true);
-    }
-
-    /// Notes a hit on the current reduction. One that the tenant has paid for may exceed any limit.
-    pub(super) fn record_hit(&mut self, cost: Option<Cost>, is_paid: bool) {
-        self.exceeds_limits |= cost.as_ref().is_none_or(|cost| !cost.is_within(self.limits));
-        (self.hit_cost, self.is_hit_paid) = (cost, is_paid);
-    }
-
-    /// `limits`, if they suffice for every answer that the step has used.
-    pub(super) fn get_required_limits(&self, limits: Limits) -> Limits {
-        if self.exceeds_limits { Limits::UNBOUNDED } else { limits }
-    }
-
-    /// The marker of the current reduction, if a lookup of this job may miss its record again.
-    /// A speculative one has none, since every job repeats it and its markers would accumulate.
-    pub(super) fn compute_marker(&self, task: &Task) -> Option<Claim> {
-        let context = &task.run.context;
-        let is_thunk = context.depth > 0 || !self.tail_calls.is_empty();
-        (is_thunk && !self.is_speculative && context.writes_markers())
-            .then(|| context.compute_marker(self.limits))
+        self.limits = Limits::UNBOUNDED;
     }
 }
 
@@ -82,7 +62,6 @@ impl Worker {
             continuation.get_thunk_limits(task).find_described_limits(&table, &hash)
         {
             continuation.limits = limits;
-            continuation.exceeds_limits |= !limits.is_within(task.limits);
         }
         let demands = thunk.arguments.iter().filter_map(|argument| argument.get_demand());
         continuation.received_thunks = Arc::new(Set::from_iter(demands)).into();

@@ -4,11 +4,11 @@ use super::execution::Continuation;
 use super::recording::CompletedStep;
 use super::running::Interruption;
 use super::{State, Task, Worker};
-use crate::billing::Payments;
+use crate::billing::{Ownership, Payments};
 use crate::services::Hold;
 use crate::types::Stop;
 use hashfold_model::{
-    Cost, Evidence, Hash, Limits, Location, NodeIndex, Outcome, StepRecord, Value, rules,
+    Claim, Cost, Evidence, Hash, Location, NodeIndex, Outcome, StepRecord, rules,
 };
 use hashfold_replication::Effort;
 use hashfold_scheduler::ExecutionMode;
@@ -38,6 +38,19 @@ pub(super) enum Miss {
     PaidOutcome,
 }
 
+impl Continuation {
+    pub(super) fn record_hit(&mut self, cost: Option<Cost>, is_paid: bool) {
+        (self.hit_cost, self.is_hit_paid) = (cost, is_paid);
+    }
+
+    /// The run's marker for the current reduction, if it is a run-time thunk. A speculative one has
+    /// none, since every job repeats it and its markers would accumulate.
+    pub(super) fn compute_run_marker(&self, task: &Task) -> Option<Claim> {
+        let is_thunk = task.run.context.depth > 0 || !self.tail_calls.is_empty();
+        task.run.context.compute_run_marker().filter(|_| is_thunk && !self.is_speculative)
+    }
+}
+
 impl State {
     pub(super) fn complete_hit(
         &mut self,
@@ -59,15 +72,23 @@ impl Worker {
     pub(super) async fn find_usable_hit(
         &self,
         task: &Task,
-        reduction: (Limits, &[Value]),
         record: Option<StepRecord>,
     ) -> Result<Hit, Miss> {
         let context = &task.run.context;
         let record = record.ok_or(Miss::NoOutcome)?;
         let evidence = record.find_hit(&context.suspects).ok_or(Miss::NoOutcome)?;
-        let is_paid = Payments::new(self, context.tenant).is_paid(&record);
+        let ownership = Payments::new(self, context.tenant).get_ownership(&record);
+        let is_paid = ownership == Ownership::Paid;
         let miss = if is_paid { Miss::PaidOutcome } else { Miss::NoOutcome };
-        if !context.is_check && !self.billing.is_usable_hit(context, &record, reduction, is_paid) {
+        let is_billable = record.cost.as_ref().is_some_and(|cost| {
+            is_paid
+                || !context.requires_whole_costs
+                || cost.children.is_empty()
+                || context
+                    .compute_run_marker()
+                    .is_some_and(|marker| record.claims.contains(&marker))
+        });
+        if !context.is_check && (ownership == Ownership::Foreign || !is_billable) {
             return Err(miss);
         }
         let witness = record.find_trusted_witness(&context.suspects).map(|found| found.executor);
@@ -116,8 +137,7 @@ impl Worker {
         self.tasks.spawn(async move {
             let key = continuation.get_first_key();
             let record = worker.replication.read_step_records(&[key], Effort::Fast).await.pop();
-            let reduction = (task.limits, &task.values[..]);
-            let hit = worker.find_usable_hit(&task, reduction, record.flatten()).await;
+            let hit = worker.find_usable_hit(&task, record.flatten()).await;
             worker.update_worker(|state| match hit {
                 Ok(hit) => state.complete_hit((&task, worker.index), Continuation::new(&task), hit),
                 Err(Miss::PaidOutcome) if !continuation.limits.is_unbounded() => {
@@ -175,7 +195,7 @@ impl Worker {
         };
         let mut hits = Vec::with_capacity(tasks.len());
         for (task, record) in tasks.iter().zip(records) {
-            hits.push(self.find_usable_hit(task, (task.limits, &task.values), record).await.ok());
+            hits.push(self.find_usable_hit(task, record).await.ok());
         }
         self.update_worker(|state| {
             for ((task, continuation), hit) in tasks.iter().zip(continuations).zip(hits) {

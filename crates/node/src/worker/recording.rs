@@ -8,8 +8,8 @@ use crate::rpc::{CALL_TIMEOUT, ReportSteps};
 use crate::services::Hold;
 use futures::future::{FutureExt, OptionFuture, join_all};
 use hashfold_model::{
-    Claim, Cost, Evidence, Handle, Hash, JobId, Kind, Limits, Location, NodeIndex, NodeList,
-    Origin, Outcome, StepRecord, TenantId, Witness, rules,
+    Claim, Cost, Evidence, Handle, Hash, JobId, Kind, Location, NodeIndex, NodeList, Origin,
+    Outcome, StepRecord, TenantId, Witness, rules,
 };
 use hashfold_scheduler::{
     Binding, Charge, ExecutionMode, FinishedStep, ProducedValue, Report, RunId, StepReport,
@@ -29,8 +29,6 @@ const MAX_CALLER_DIAGNOSTIC_COUNT: usize = 64;
 pub(super) struct CompletedStep {
     pub ticket: Ticket,
     binding: Binding,
-    /// The time in a slot of the last attempt, or 0 after a memo hit.
-    duration_us: u64,
     /// Set if the run was still provisional when the step finished.
     pub provisional_run: Option<Arc<WorkerRun>>,
     /// It has failed, or spends a budget.
@@ -43,14 +41,14 @@ pub(super) struct CompletedStep {
     /// Written with the execution, which spares the coordinator a write to three replicas. It is
     /// cleared if the coordinator must compare the key's claims after all.
     claim: Option<Claim>,
+    tenant_marker: Option<Claim>,
     /// Of the last reduction.
-    marker: Option<Claim>,
+    run_marker: Option<Claim>,
     computation: Option<Hash>,
     /// The last reduction. Earlier ones are in `tail_calls`.
     key: Hash,
     /// Of the last reduction alone, if it was executed.
     last_witness: Option<Witness>,
-    limits: Limits,
     costs: StepCosts,
     hit_cost: Option<Cost>,
     /// The report has `hit_cost`. Otherwise the coordinator reads it, with the hit's executor.
@@ -66,7 +64,6 @@ impl CompletedStep {
         mut continuation: Continuation,
         (outcome, diagnostic): (Outcome, String),
         source: (NodeIndex, NodeList),
-        duration: Duration,
     ) -> Self {
         let last_witness = task.run.context.create_witness(
             Evidence { outcome, node: source.0 },
@@ -78,13 +75,10 @@ impl CompletedStep {
             code: continuation.find_sole_code(),
             ..last_witness
         };
-        let duration_us = duration.as_micros() as u64 + 1;
-        let cost = Cost { duration_us, ..continuation.take_cost() };
-        // Only lost bytes can cause a miss of a cost that is exact and whole.
-        let may_miss = !cost.children.is_empty()
-            || cost.required_limits.is_unbounded()
-            || task.run.context.requires_bytes;
-        let marker = continuation.compute_marker(task).filter(|_| may_miss);
+        let cost = continuation.take_cost();
+        // Only lost bytes can cause a miss of a cost without children.
+        let may_miss = !cost.children.is_empty() || task.run.context.requires_bytes;
+        let run_marker = continuation.compute_run_marker(task).filter(|_| may_miss);
         let context = &task.run.context;
         let is_claimable = continuation.tail_calls.is_empty()
             && cost.children.is_empty()
@@ -95,9 +89,9 @@ impl CompletedStep {
             tenant: context.tenant,
             statement: blocks.select_statement(task.ticket.step),
         });
-        (completed.marker, completed.finished.was_executed) = (marker, true);
+        (completed.run_marker, completed.finished.was_executed) = (run_marker, true);
         (completed.finished.witness, completed.last_witness) = (Some(witness), Some(last_witness));
-        (completed.finished.diagnostic, completed.duration_us) = (diagnostic, duration_us);
+        completed.finished.diagnostic = diagnostic;
         completed
     }
 
@@ -123,18 +117,17 @@ impl CompletedStep {
         Self {
             ticket: task.ticket,
             binding: task.binding,
-            duration_us: 0,
             provisional_run: (!task.run.confirmation.initialized()).then(|| task.run.clone()),
             may_stop_run: outcome.get_value().is_none() || context.budget.is_some(),
             mode: task.mode,
             recipient: task.is_returned.then_some((context.tenant, context.job)),
             origin: is_described.then_some(Origin::new(context.tenant, context.job, true)),
             claim: None,
-            marker: None,
+            tenant_marker: context.create_tenant_marker(),
+            run_marker: None,
             computation: task.computation,
             key: continuation.key,
             last_witness: None,
-            limits: continuation.get_required_limits(task.limits),
             hit_cost: continuation.hit_cost.take(),
             reports_hit_cost: context.requires_whole_costs,
             is_hit_paid: continuation.is_hit_paid,
@@ -154,7 +147,6 @@ impl CompletedStep {
                 hit_witness: None,
                 is_unchecked_hit: false,
                 is_check: matches!(task.mode, ExecutionMode::Check { .. }),
-                exceeds_limits: continuation.exceeds_limits,
                 is_durable: false,
                 charges: continuation.charges.into(),
                 diagnostic: String::new(),
@@ -177,8 +169,7 @@ impl CompletedStep {
         let Some(call) = self.tail_calls.get(position) else {
             return self.costs.last.clone().or_else(|| self.hit_cost.clone());
         };
-        let duration_us = self.duration_us;
-        Some(Cost { duration_us, ..create_caller_cost(&call.key, self.limits) })
+        Some(create_caller_cost(&call.key))
     }
 
     /// The record of the `position`-th reduction's resolved key.
@@ -189,9 +180,11 @@ impl CompletedStep {
         let has_diagnostic =
             position == 0 || position + MAX_CALLER_DIAGNOSTIC_COUNT >= self.tail_calls.len();
         let parent = position.checked_sub(1).map(|index| self.tail_calls[index].key);
-        let marker = self.tail_calls.get(position).map_or(self.marker, |call| call.marker);
+        let run_marker =
+            self.tail_calls.get(position).map_or(self.run_marker, |call| call.run_marker);
+        let tenant_marker = self.tenant_marker.filter(|_| !(is_last && self.is_hit_paid));
         StepRecord {
-            claims: self.claim.into_iter().chain(marker).collect(),
+            claims: self.claim.or(tenant_marker).into_iter().chain(run_marker).collect(),
             evidence: smallvec![Evidence { outcome, node: executor }],
             witnesses: witness.into_iter().collect(),
             origins: self.origin.filter(|_| position == 0).into_iter().collect(),
@@ -202,11 +195,19 @@ impl CompletedStep {
         }
     }
 
+    fn iterate_group_records(&self) -> impl Iterator<Item = (Hash, StepRecord)> {
+        self.costs.groups.iter().map(|(key, cost)| {
+            let claims = self.tenant_marker.into_iter().collect();
+            (*key, StepRecord { claims, cost: Some(cost.clone()), ..StepRecord::default() })
+        })
+    }
+
     /// Appends a record for each execution: the tail calls, then the last reduction.
     fn append_execution_records(&self, node: NodeIndex, records: &mut Vec<(Hash, StepRecord)>) {
         for (call, cost) in self.tail_calls.iter().zip(&self.costs.calls) {
             let thunk = Handle { kind: Kind::Thunk, size: 0, hash: call.thunk };
             let record = StepRecord {
+                claims: self.tenant_marker.into_iter().collect(),
                 evidence: smallvec![Evidence { outcome: Outcome::Value(thunk), node }],
                 cost: Some(cost.clone()),
                 parents: [call.key].into_iter().chain(self.computation).collect(),
@@ -330,10 +331,8 @@ impl Worker {
         let confirmation = waiting.map(|result| result.unwrap_or(true)).shared();
         let write_execution_records = async {
             let is_confirmed = confirmation.clone().await;
-            let groups = || steps.iter().flat_map(|step| &step.costs.groups).cloned();
-            let create_group =
-                |(key, cost)| (key, StepRecord { cost: Some(cost), ..Default::default() });
-            self.write_records(|| groups().map(create_group).collect()).await;
+            let create_groups = || steps.iter().flat_map(CompletedStep::iterate_group_records);
+            self.write_records(|| create_groups().collect()).await;
             let create_records = || {
                 let mut records = Vec::with_capacity(steps.len());
                 steps

@@ -3,8 +3,11 @@
 use crate::deletion::{count_copies, wait_until};
 use crate::harness::{Cluster, TENANT, create_reduction, create_step, get_error, parse_graph};
 use hashfold_control::{Attachment, Command, Lookup, Settlement};
-use hashfold_model::{JobId, NodeIndex, Object, StatementId, TenantId};
+use hashfold_model::{
+    Claim, Hash, JobId, NodeIndex, Object, PricedExecution, StatementId, StepRecord, TenantId, wire,
+};
 use hashfold_node::{AnswerStatus, JobOptions, JobReport, JobState, Node};
+use hashfold_replication::PREVIOUS_VIEW_RETENTION;
 use serde_json::{Value, json};
 use std::time::Duration;
 use tokio::time::sleep;
@@ -18,6 +21,11 @@ async fn start_cluster(node_count: u32) -> (Cluster, Vec<Value>) {
     let mut cluster = Cluster::start(node_count).await;
     let command = Command::CreateTenant { name: "other".into() };
     cluster.get_gateway().control().propose(command).await.unwrap();
+    let lines = store_modules(&mut cluster).await;
+    (cluster, lines)
+}
+
+async fn store_modules(cluster: &mut Cluster) -> Vec<Value> {
     let mut lines = Vec::new();
     for name in ["toolbox", "recursion"] {
         lines.push(cluster.upload_module(name).await);
@@ -25,7 +33,7 @@ async fn start_cluster(node_count: u32) -> (Cluster, Vec<Value>) {
         let objects = vec![Object::from_blob(std::fs::read(path).unwrap())];
         cluster.get_gateway().replication().store_objects(OTHER_TENANT, 0, objects).await.unwrap();
     }
-    (cluster, lines)
+    lines
 }
 
 fn create_mixed_graph(modules: &[Value]) -> Vec<Value> {
@@ -87,7 +95,7 @@ fn describe_report(report: &JobReport) -> String {
 }
 
 #[tokio::test(start_paused = true)]
-async fn second_tenant_gets_the_same_bill_without_an_execution() {
+async fn second_tenant_executes_every_step_and_gets_the_same_bill() {
     let (cluster, modules) = start_cluster(5).await;
     let lines = create_mixed_graph(&modules);
     let first = run_as(&cluster, TENANT, &lines, None).await;
@@ -96,7 +104,9 @@ async fn second_tenant_gets_the_same_bill_without_an_execution() {
     let execution_count = cluster.sum_loads(|load| load.execution_count);
 
     let second = run_as(&cluster, OTHER_TENANT, &lines, None).await;
-    assert_eq!(cluster.sum_loads(|load| load.execution_count), execution_count);
+    // A chain of tail calls is one attempt.
+    let minimum_count = execution_count + second.status.totals.execution_count - 301;
+    assert!(cluster.sum_loads(|load| load.execution_count) >= minimum_count);
     assert_eq!(describe_report(&second), describe_report(&first));
     assert!(second.timeline.samples.last().unwrap().executing_us > 0);
     let third = run_as(&cluster, OTHER_TENANT, &lines, None).await.status.totals;
@@ -139,6 +149,23 @@ async fn limits_budgets_and_undemanded_steps_do_not_reveal_another_tenants_step(
         transcripts.push(transcript);
     }
     assert_eq!(transcripts[0], transcripts[1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn failed_job_does_not_pay_for_a_step_that_only_another_tenant_has_finished() {
+    let mut prices = Vec::new();
+    for is_computed in [false, true] {
+        let (cluster, mut lines) = start_cluster(5).await;
+        cluster.disks.iter().for_each(|disk| disk.set_sync_latency(Duration::from_millis(10)));
+        lines.push(create_step("slow", "recursion", "await-each 50", &[]));
+        if is_computed {
+            run_as(&cluster, OTHER_TENANT, &lines, None).await;
+        }
+        lines.push(create_step("failing", "toolbox", "exit 1", &[]));
+        lines.push(create_step("total", "toolbox", "length", &["slow", "failing"]));
+        prices.push(run_as(&cluster, TENANT, &lines, None).await.status.totals.price);
+    }
+    assert_eq!(prices, [1, 1]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -253,7 +280,7 @@ async fn cancellations_and_failed_coordinators_do_not_change_the_total() {
 
 /// With three of seven nodes lost, one key in 35 has no replica of its record.
 #[tokio::test(start_paused = true)]
-async fn loss_of_a_minority_neither_repeats_nor_waives_a_charge() {
+async fn loss_of_a_minority_repeats_no_charge_and_waives_only_unreachable_keys() {
     let (mut cluster, modules) = start_cluster(7).await;
     let create_graph = |leaf_count| {
         let leaves = (0..leaf_count)
@@ -264,10 +291,19 @@ async fn loss_of_a_minority_neither_repeats_nor_waives_a_charge() {
         modules.iter().cloned().chain(leaves).chain([total]).collect::<Vec<_>>()
     };
     run_as(&cluster, TENANT, &create_graph(200), None).await;
+    let view = cluster.get_gateway().control().subscribe_view().borrow().clone();
     [4, 5, 6].into_iter().for_each(|node| cluster.crash_node(node));
     sleep(Duration::from_secs(5)).await;
     let report = run_as(&cluster, TENANT, &create_graph(400), None).await;
-    assert_eq!(report.status.totals.execution_count, 201);
+    let new_keys = parse_graph(&create_graph(400)).compute_hashes().split_off(200);
+    let is_reachable = |key: &&Hash| view.select_holders(key.get_prefix()).iter().any(|n| *n < 4);
+    let expected_count = new_keys[..200].iter().filter(is_reachable).count() as u64;
+    // The resolved key of the total may be unreachable too.
+    let count = report.status.totals.execution_count;
+    assert!(
+        expected_count < 200 && [expected_count, expected_count + 1].contains(&count),
+        "{count}"
+    );
 }
 
 /// The publication of this many outputs takes several entries of the control log.
@@ -304,13 +340,9 @@ fn create_indirect_graph(modules: &[Value], salt: &str) -> Vec<Value> {
     lines
 }
 
-async fn wait_for_final_prices(cluster: &Cluster) {
-    let waiting = async {
-        while !cluster.get_gateway().control().list_provisional_queues().is_empty() {
-            sleep(Duration::from_millis(100)).await;
-        }
-    };
-    tokio::time::timeout(Duration::from_secs(60), waiting).await.unwrap();
+fn count_waived_executions(cluster: &Cluster, job: JobId) -> u64 {
+    let payments = cluster.get_gateway().control().list_payments(job).unwrap();
+    hashfold_node::sum_payments(&payments).waived.execution_count
 }
 
 #[tokio::test(start_paused = true)]
@@ -318,6 +350,11 @@ async fn memo_hit_whose_cost_is_unreachable_is_charged_in_full() {
     let (mut cluster, modules) = start_cluster(7).await;
     let lines = create_indirect_graph(&modules, "");
     let expected = run_as(&cluster, OTHER_TENANT, &lines, None).await.status.totals;
+    // The records of a job of `TENANT` whose coordinator failed before it paid.
+    let claims = [Claim { tenant: TENANT, statement: StatementId::EXECUTED }].into();
+    let marker = StepRecord { claims, ..StepRecord::default() };
+    let records = parse_graph(&lines).compute_hashes().into_iter().map(|key| (key, marker.clone()));
+    cluster.get_gateway().replication().write_step_records(records.collect()).await.unwrap();
     [4, 5, 6].into_iter().for_each(|node| cluster.crash_node(node));
     sleep(Duration::from_secs(5)).await;
     let totals = run_as(&cluster, TENANT, &lines, None).await.status.totals;
@@ -325,21 +362,15 @@ async fn memo_hit_whose_cost_is_unreachable_is_charged_in_full() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn charge_that_was_repeated_while_its_claims_were_unreachable_is_refunded() {
+async fn key_whose_claims_are_unreachable_is_not_charged_again() {
     let (mut cluster, modules) = start_cluster(7).await;
     run_as(&cluster, TENANT, &create_indirect_graph(&modules, "first"), None).await;
     [4, 5, 6].into_iter().for_each(|node| cluster.crash_node(node));
     sleep(Duration::from_secs(5)).await;
-    let status =
-        run_as(&cluster, TENANT, &create_indirect_graph(&modules, "second"), None).await.status;
-    assert!(status.is_price_provisional && status.totals.execution_count > 1, "{status:?}");
-
-    for node in [4, 5, 6] {
-        cluster.start_node(node).await;
-    }
-    wait_for_final_prices(&cluster).await;
-    let JobReport { status, usage, .. } = cluster.wait_for_report(status.job).await;
-    assert_eq!((status.is_price_provisional, status.totals.execution_count), (false, 1));
+    let JobReport { status, usage, .. } =
+        run_as(&cluster, TENANT, &create_indirect_graph(&modules, "second"), None).await;
+    assert_eq!(status.totals.execution_count, 1);
+    assert!(count_waived_executions(&cluster, status.job) > 0);
     assert_eq!(Vec::from_iter(usage.iter().map(|item| item.price)), [status.totals.price]);
     let (price, execution_count) =
         compute_expected_bill(&create_indirect_graph(&modules, "first")).await;
@@ -347,6 +378,98 @@ async fn charge_that_was_repeated_while_its_claims_were_unreachable_is_refunded(
         sum_bills(&cluster, TENANT).await,
         (price + status.totals.price, execution_count + 1)
     );
+}
+
+/// Each of the steps costs one credit, and reads a source that has `salt`.
+fn create_fan_out(modules: &[Value], salt: &str, indexes: std::ops::Range<u32>) -> Vec<Value> {
+    let source =
+        json!({"name": "zero", "procedure": "toolbox", "args": ["sum", "0"], "salt": salt});
+    let create_leaf =
+        |index| create_step(&format!("{index}"), "toolbox", &format!("sum {index}"), &["zero"]);
+    modules.iter().cloned().chain([source]).chain(indexes.map(create_leaf)).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn waived_executions_count_toward_the_budget() {
+    let (mut cluster, modules) = start_cluster(7).await;
+    run_as(&cluster, TENANT, &create_fan_out(&modules, "", 0..1), None).await;
+    [4, 5, 6].into_iter().for_each(|node| cluster.crash_node(node));
+    sleep(Duration::from_secs(5)).await;
+    // In a chain, the first keys are waived long before the last ones execute.
+    cluster.disks.iter().for_each(|disk| disk.set_sync_latency(Duration::from_millis(10)));
+    let mut lines = modules.clone();
+    lines.push(create_step("chain", "recursion", "await-each 600", &[]));
+    let status = run_as(&cluster, TENANT, &lines, Some(400)).await.status;
+    let waived_count = count_waived_executions(&cluster, status.job);
+    assert!(waived_count > 0);
+    assert_eq!((status.state, status.totals.price + waived_count), (JobState::Failed, 400));
+}
+
+/// Node 3 stays up, but cannot be written to until the nodes that have its claims are down.
+#[tokio::test(start_paused = true)]
+async fn holder_that_missed_a_claim_does_not_prove_a_key_unpaid() {
+    const WRITE_RECORDS_METHOD: u16 = 200;
+    let (mut cluster, modules) = start_cluster(7).await;
+    cluster.network.block_method(3, WRITE_RECORDS_METHOD);
+    run_as(&cluster, TENANT, &create_fan_out(&modules, "first", 0..500), None).await;
+    [4, 5, 6].into_iter().for_each(|node| cluster.crash_node(node));
+    cluster.network.heal();
+    sleep(Duration::from_secs(5)).await;
+    let report = run_as(&cluster, TENANT, &create_fan_out(&modules, "second", 0..500), None).await;
+    assert!(report.status.totals.execution_count <= 1, "{:?}", report.status);
+}
+
+async fn replace_disks(cluster: &mut Cluster, nodes: &[NodeIndex]) {
+    for node in nodes {
+        cluster.crash_node(*node);
+        cluster.disks[*node as usize].wipe();
+    }
+    for node in nodes {
+        cluster.start_node(*node).await;
+    }
+    cluster.wait_until_ready().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn loss_of_three_disks_repeats_no_charge_and_leaves_new_steps_charged() {
+    let (mut cluster, modules) = start_cluster(7).await;
+    let count_executions = async |cluster: &Cluster, tenant, lines: Vec<Value>| {
+        run_as(cluster, tenant, &lines, None).await.status.totals.execution_count
+    };
+    count_executions(&cluster, TENANT, create_fan_out(&modules, "first", 0..300)).await;
+    count_executions(&cluster, OTHER_TENANT, create_indirect_graph(&modules, "first")).await;
+    replace_disks(&mut cluster, &[4, 5, 6]).await;
+    // In the second round no node remembers the earlier holders, so workers claim the keys.
+    for (round, delay) in [(1, Duration::from_secs(60)), (2, PREVIOUS_VIEW_RETENTION)] {
+        sleep(delay).await;
+        store_modules(&mut cluster).await;
+        let salt = round.to_string();
+        let paid_lines = create_fan_out(&modules, &salt, 150 * (round - 1)..150 * round);
+        assert_eq!(count_executions(&cluster, TENANT, paid_lines).await, 1);
+        let new_lines = create_fan_out(&modules, &salt, 300 * round..300 * (round + 1));
+        assert_eq!(count_executions(&cluster, TENANT, new_lines).await, 300);
+    }
+    let lines = create_indirect_graph(&modules, "second");
+    assert_eq!(count_executions(&cluster, OTHER_TENANT, lines).await, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn overlapping_jobs_pay_exactly_while_disks_are_replaced_in_turn() {
+    let (mut cluster, modules) = start_cluster(7).await;
+    for round in 0..10 {
+        let lines = create_fan_out(&modules, "", 100 * round..100 * (round + 2));
+        let mut jobs = Vec::new();
+        for node in [0, 1] {
+            jobs.push(submit_lines(&cluster, (node, TENANT), &lines, None).await);
+        }
+        replace_disks(&mut cluster, &[2 + round % 5]).await;
+        for job in jobs {
+            assert_eq!(cluster.wait_for_report(job).await.status.state, JobState::Succeeded);
+            assert_eq!(count_waived_executions(&cluster, job), 0);
+        }
+        assert_eq!(sum_bills(&cluster, TENANT).await.1, u64::from(100 * (round + 2) + 1));
+        sleep(Duration::from_secs(60)).await;
+    }
 }
 
 /// The first job's claims are on substitutes. The second job follows a restart of every node, so
@@ -364,41 +487,42 @@ async fn restart_of_all_nodes_does_not_hide_the_claims_on_substitutes() {
     }
     cluster.wait_until_ready().await;
     run_as(&cluster, TENANT, &create_indirect_graph(&modules, "second"), None).await;
-    wait_for_final_prices(&cluster).await;
     assert_eq!(sum_bills(&cluster, TENANT).await.1, expected);
 }
 
-/// Some keys have the two failed nodes and the draining one as their first three voters.
 #[tokio::test(start_paused = true)]
-async fn price_becomes_final_beside_two_failed_nodes_and_a_draining_one() {
-    let (mut cluster, modules) = start_cluster(7).await;
-    [4, 5, 6].into_iter().for_each(|node| cluster.crash_node(node));
-    sleep(Duration::from_secs(5)).await;
-    cluster.get_gateway().control().propose(Command::Drain { node: 4 }).await.unwrap();
-    let report = run_as(&cluster, TENANT, &create_indirect_graph(&modules, ""), None).await;
-    assert!(report.status.is_price_provisional);
-    // Until then, a write also reaches a holder of the first view.
-    sleep(hashfold_replication::PREVIOUS_VIEW_RETENTION).await;
-    cluster.start_node(4).await;
-    wait_for_final_prices(&cluster).await;
-}
+async fn provisional_payment_of_an_earlier_release_is_refunded_after_the_upgrade() {
+    let (mut cluster, mut lines) = start_cluster(5).await;
+    lines.push(create_step("paid", "toolbox", "sum 1", &[]));
+    run_as(&cluster, TENANT, &lines, None).await;
+    let execution = PricedExecution { procedure_prefix: 1, usage: Default::default() };
+    let keys = [parse_graph(&lines).compute_hashes()[0], Hash([7; 32])];
+    let executions = keys.map(|key| (key, execution)).to_vec();
+    let charges = Object::from_blob(wire::encode_versioned(1, &(StatementId(1), executions)));
+    let (gateway, handle) = (cluster.get_gateway().clone(), charges.handle());
+    let objects = vec![(charges, handle.hash.get_prefix())];
+    let grant = hashfold_replication::Grant::for_root(TENANT, 0);
+    gateway.replication().store_granted_objects(&grant, objects).await.unwrap();
 
-#[tokio::test(start_paused = true)]
-async fn stored_keys_of_a_provisional_payment_are_removed_once_it_is_final() {
-    let (mut cluster, mut lines) = start_cluster(7).await;
-    lines.extend(create_reduction(4096, |index| format!("sum {index}")));
-    [4, 5, 6].into_iter().for_each(|node| cluster.crash_node(node));
-    sleep(Duration::from_secs(5)).await;
-    assert!(run_as(&cluster, TENANT, &lines, None).await.status.is_price_provisional);
-    let control = cluster.get_gateway().control().clone();
-    let charges = control.read_provisional_payment(TENANT, 0).unwrap().unwrap().charges;
-    let Attachment::Stored(handle) = charges else { panic!("the keys are inline") };
+    lines.push(create_step("slow", "recursion", "await-each 50", &[]));
+    let job = submit_lines(&cluster, (0, TENANT), &lines, None).await;
+    let mut settlement = Settlement::create_guard(job, 0);
+    settlement.statements = vec![StatementId(1)];
+    (settlement.payment.execution_count, settlement.payment.price) = (2, 2);
+    settlement.verification.provisional_charges = Some(Attachment::Stored(handle));
+    gateway.control().propose(Command::Settle(settlement)).await.unwrap();
+    let price = cluster.wait_for_report(job).await.status.totals.price;
+    let total_price = sum_bills(&cluster, TENANT).await.0;
 
-    for node in [4, 5, 6] {
+    (0..5).for_each(|node| cluster.crash_node(node));
+    for node in 0..5 {
         cluster.start_node(node).await;
     }
-    wait_for_final_prices(&cluster).await;
+    cluster.wait_until_ready().await;
     wait_until("the keys are collected", || count_copies(&cluster, &handle.hash) == 0).await;
+    assert_eq!(cluster.wait_for_report(job).await.status.totals.price, price - 1);
+    assert_eq!(sum_bills(&cluster, TENANT).await.0, total_price - 1);
+    assert_eq!(cluster.get_gateway().control().sum_charged_credits(), total_price);
 }
 
 /// A failure ends the job early. Steps that await finish one by one, while it writes its records.

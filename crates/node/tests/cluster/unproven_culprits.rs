@@ -9,7 +9,9 @@ use crate::faulty_engine::{
 };
 use crate::harness::{Cluster, TENANT, create_step, parse_graph};
 use hashfold_control::{Command, NO_NODE, ReviewCommand};
-use hashfold_model::{Answer, CodeVariant, Evidence, NodeIndex, Object, Outcome, StepRecord};
+use hashfold_model::{
+    Answer, Claim, CodeVariant, Evidence, NodeIndex, Object, Outcome, StatementId, StepRecord,
+};
 use hashfold_node::AnswerStatus;
 use hashfold_replication::Effort;
 use serde_json::{Value, json};
@@ -87,6 +89,7 @@ async fn wrong_result_without_a_witness_has_the_others_reviewed() {
     // A record of format 1 reads like this.
     let convert_record = |record: StepRecord| StepRecord {
         evidence: [Evidence { node: 4, ..record.evidence[0] }].into_iter().collect(),
+        claims: [Claim { tenant: TENANT, statement: StatementId::PAID }].into(),
         cost: record.cost,
         ..StepRecord::default()
     };

@@ -107,7 +107,7 @@ impl State {
         Err(Unavailable)
     }
 
-    async fn write_to_replicas<R: Record>(
+    pub(super) async fn write_to_replicas<R: Record>(
         self: &Arc<Self>,
         records: Vec<(Hash, R)>,
     ) -> Result<(Vec<R>, Acknowledgements), Unavailable> {
@@ -164,10 +164,6 @@ impl State {
             Some(self.reporter.report_conflict(*key, record.find_conflict()?.clone()))
         });
         join_all(reports.collect::<Vec<_>>()).await;
-        if let Some(kind) = acknowledgements.stray_write.filter(|_| R::TABLE == TableId::Steps) {
-            let now = tokio::time::Instant::now();
-            self.placement_history.lock().stray_write_times.insert(kind, now);
-        }
         if acknowledgements.is_complete() {
             Ok((records, acknowledgements))
         } else {
@@ -189,7 +185,7 @@ impl State {
         self: &Arc<Self>,
         keys: &[Hash],
         is_sufficient: impl Fn(&R) -> bool,
-        redundancy: Redundancy,
+        redundancy: Redundancy<'_>,
     ) -> Vec<SearchResult<R>> {
         let relies_on_view = |(record, status): &SearchResult<R>| {
             status.is_ok() && !record.as_ref().is_some_and(&is_sufficient)
@@ -230,7 +226,7 @@ impl State {
         router: &Router,
         keys: &[Hash],
         is_sufficient: impl Fn(&R) -> bool,
-        redundancy: Redundancy,
+        redundancy: Redundancy<'_>,
     ) -> Vec<SearchResult<R>> {
         let mut searches =
             SegmentCache::new(router.view(), |position| Search::new(router, position));

@@ -17,6 +17,7 @@ pub use packed::{EntryPacker, PackedEntries, PackedKeys};
 pub use ranges::{PopulatedRanges, PositionRange};
 pub use replica::{RecordTable, register_handlers};
 pub use search::Redundancy;
+pub use search::is_unreachable;
 
 use crate::state::State;
 use hashfold_model::{Hash, StepRecord, wire};

@@ -5,16 +5,20 @@
 
 use crate::placement::{Router, has_voted, is_development_cluster, is_voting};
 use hashfold_model::{
-    Candidates, ClusterView, NodeIndex, NodeList, Position, REPLICA_COUNT, SEARCH_WIDTH, Set,
+    Candidates, ClusterView, Member, NodeIndex, NodeList, Position, REPLICA_COUNT, SEARCH_WIDTH,
+    Set,
 };
 use smallvec::SmallVec;
+use std::collections::BTreeSet;
 
 /// The copies that an acknowledged record is assumed to have, besides those known to be lost.
 #[derive(Clone, Copy)]
-pub enum Redundancy {
+pub enum Redundancy<'a> {
     Full,
     /// One replica may have lost it without noticing.
     Degraded,
+    /// Like `Full`, and every holder of its write's view has it, unless that is one of these nodes.
+    AllHoldersExcept(&'a BTreeSet<NodeIndex>),
 }
 
 /// The nodes whose lack of a record says nothing about the past.
@@ -35,6 +39,7 @@ pub struct Search {
     /// The holders of recent views of a development cluster, in which fewer than three nodes
     /// acknowledge a write. Absence needs an answer from one node of each set.
     replica_sets: SmallVec<[NodeList; 2]>,
+    position: Position,
     candidates: Candidates,
 }
 
@@ -54,11 +59,17 @@ pub fn may_overlook_record(
     let doubtful_count =
         candidates.nodes.iter().filter(is_doubtful).count() + candidates.removed_count;
     let copy_count = match redundancy {
-        Redundancy::Full => REPLICA_COUNT,
+        Redundancy::Full | Redundancy::AllHoldersExcept(_) => REPLICA_COUNT,
         Redundancy::Degraded => REPLICA_COUNT - 1,
     };
     candidates.is_truncated
         || candidates.nodes.iter().any(|node| is_silent(*node)) && doubtful_count >= copy_count
+}
+
+/// Whether the nodes that `view` marks as down may have the only replicas at `position`.
+pub fn is_unreachable(view: &ClusterView, position: Position) -> bool {
+    let (candidates, is_down) = (view.list_candidates(position), |node| !view.is_up(node));
+    may_overlook_record(view, &candidates, is_down, &Set::default(), Redundancy::Full)
 }
 
 impl Search {
@@ -99,7 +110,16 @@ impl Search {
         nodes.retain(|node| !holders.contains(node));
         let mut down_nodes = candidates.nodes.clone();
         down_nodes.retain(|node| !view.is_up(*node) && router.is_reachable(*node));
-        Self { holders, other_nodes: nodes, down_nodes, replica_sets, candidates }
+        Self { holders, other_nodes: nodes, down_nodes, replica_sets, position, candidates }
+    }
+
+    /// The nodes that have been holders in every view since the last confirmed repair.
+    fn list_continuous_holders(&self, view: &ClusterView) -> NodeList {
+        let count = REPLICA_COUNT.saturating_sub(self.candidates.removed_count);
+        let is_candidate = |member: &Member| self.candidates.nodes.contains(&member.index);
+        let mut nodes = view.select_nodes(self.position, count, is_candidate);
+        nodes.retain(|node| self.holders.contains(node) && view.is_stable(*node));
+        nodes
     }
 
     /// Whether a key that none of the answering nodes has is on no other node either. It holds only
@@ -116,6 +136,15 @@ impl Search {
         };
         let (is_silent, incomplete_nodes) =
             (|node| !has_answered(&node), &inconclusive.incomplete_nodes);
+        if let Redundancy::AllHoldersExcept(bypassed_nodes) = redundancy
+            && self.list_continuous_holders(view).iter().any(|node| {
+                has_answered(node)
+                    && !incomplete_nodes.contains(node)
+                    && !bypassed_nodes.contains(node)
+            })
+        {
+            return true;
+        }
         // The view of a starting node has no candidates.
         !may_overlook_record(view, &self.candidates, is_silent, incomplete_nodes, redundancy)
             && self.candidates.nodes.iter().any(has_answered)

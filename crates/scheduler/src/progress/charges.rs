@@ -1,19 +1,18 @@
-//! Tells the ledger which answers the run has obtained, and hides what other tenants computed.
+//! Tells the ledger which answers the run has obtained.
 
 use super::{Progress, StepError};
 use crate::{Charge, Ledger, Spending};
-use hashfold_model::{Cost, Edge, Hash, Operation, Set, StepIndex};
+use hashfold_model::{Hash, Operation, Set, StepIndex};
 
 impl Progress {
     /// Call it before the first assignment. `seed` is `None` for a run that has no bill.
-    pub fn open_ledger(&mut self, seed: Option<Hash>, searches_all_claims: bool) {
-        self.context.searches_all_claims = searches_all_claims;
+    pub fn open_ledger(&mut self, seed: Option<Hash>) {
         self.context.block_statements = seed.and_then(|seed| {
             // An unpaid step has a resolved key and a computation hash.
             let unpaid_count =
                 self.topology.order().len().saturating_sub(self.paid_step_count as usize);
             self.ledger = Ledger::new(self.context.budget, seed, 2 * unpaid_count);
-            (!searches_all_claims).then(|| self.ledger.open_blocks(self.steps.len()))?
+            self.ledger.open_blocks(self.steps.len())
         });
     }
 
@@ -60,45 +59,19 @@ impl Progress {
         }
     }
 
-    /// An answer that the tenant has not paid for is a hit only where executing the step would have
-    /// given it too. Its demands are hits then, so its resolved key leads to its price.
-    pub(super) fn admits_hit(
-        &self,
-        step: StepIndex,
-        cost: Option<&Cost>,
-        (is_marked, is_record_paid): (bool, bool),
-    ) -> bool {
-        let (state, limits) = (&self.steps[step], self.get_limits(step));
-        state.is_paid
-            || self.context.is_check
-            || self.topology.is_demanded(step)
-                && state.unsettled_input_count == 0
-                && cost.is_some_and(|cost| {
-                    let is_whole = || {
-                        (cost.children.is_empty() || is_record_paid)
-                            && self.graph.iterate_demands(step).next().is_none()
-                    };
-                    let is_lazy = |edge: &Edge| matches!(edge, Edge::Lazy(_));
-                    let has_lazy_argument = || self.graph.get_edges(step).iter().any(is_lazy);
-                    is_marked
-                        || self.context.is_within_limits(cost, limits, has_lazy_argument)
-                            && (!self.context.requires_whole_costs || is_whole())
-                })
-    }
-
     pub(super) fn charge_settled_step(&mut self, step: StepIndex) {
         let state = &self.steps[step];
         if state.is_paid || self.context.is_check {
             self.paid_step_count += 1;
             return;
         }
-        let shared_key = if state.was_executed { None } else { self.compute_resolved_key(step) };
-        if let Some(key) = shared_key {
+        let hit_key = if state.was_executed { None } else { self.compute_resolved_key(step) };
+        if let Some(key) = hit_key {
             self.steps[step].key_prefix = key.get_prefix();
         }
         self.spending.charges.extend(match self.context.depth {
-            0 => Some(Charge::Step { computation: self.hashes[step as usize], shared_key }),
-            _ => shared_key.map(|key| Charge::Reduction { key, cost: None }),
+            0 => Some(Charge::Step { computation: self.hashes[step as usize], hit_key }),
+            _ => hit_key.map(|key| Charge::Reduction { key, cost: None }),
         });
     }
 

@@ -3,12 +3,13 @@
 use super::Progress;
 use crate::{Charge, RunContext};
 use hashfold_model::{
-    Claim, Cost, DiagnosticBudget, Edge, Evidence, Graph, Location, NodeList, Outcome, Selector,
+    Cost, DiagnosticBudget, Edge, Evidence, Graph, Location, NodeList, Outcome, Selector,
     StepIndex, StepRecord, Witness,
 };
 use smallvec::smallvec;
 
-/// What a run uses of the record under a computation hash, in a third of the record's memory.
+/// What a run uses of the record under a computation hash, in a third of the record's memory. Only
+/// a check may be given a record that is not its tenant's own.
 pub struct RecordSummary {
     pub is_paid: bool,
     has_evidence: bool,
@@ -18,7 +19,7 @@ pub struct RecordSummary {
     witness: Option<Witness>,
     cost: Option<Box<Cost>>,
     /// Only a nested run can find a record that an enclosing run has marked.
-    markers: Box<[Claim]>,
+    has_run_marker: bool,
     diagnostic: Box<str>,
 }
 
@@ -31,10 +32,10 @@ impl RecordSummary {
     ) -> Self {
         let has_evidence = !record.evidence.is_empty();
         let origin = record.find_origin(context.tenant);
-        let is_marker = |claim: &Claim| context.depth > 0 && claim.statement.is_marker();
+        let run_marker = context.compute_run_marker().filter(|_| context.depth > 0);
         Self {
             is_paid,
-            markers: record.claims.iter().copied().filter(is_marker).collect(),
+            has_run_marker: run_marker.is_some_and(|marker| record.claims.contains(&marker)),
             has_evidence,
             has_second_executor: record.witnesses.len() > 1,
             // A job pays after its writes are acknowledged. Any other origin may have one replica.
@@ -50,6 +51,22 @@ impl RecordSummary {
 }
 
 impl Progress {
+    /// An unpaid answer is a hit only if its demands are, so that its resolved key leads to its price.
+    fn admits_hit(&self, step: StepIndex, record: &RecordSummary) -> bool {
+        let state = &self.steps[step];
+        let has_cost = || {
+            let may_read_costs = !self.context.requires_whole_costs || record.has_run_marker;
+            match (self.graph.iterate_demands(step).next(), &record.cost) {
+                (Some(_), _) => may_read_costs,
+                (None, Some(cost)) => may_read_costs || record.is_paid || cost.children.is_empty(),
+                (None, None) => false,
+            }
+        };
+        state.is_paid
+            || self.context.is_check
+            || self.topology.is_demanded(step) && state.unsettled_input_count == 0 && has_cost()
+    }
+
     /// Uses the record under the step's computation hash. Call it in ascending step order.
     ///
     /// With `requires_ancestors`, a hit counts only if its demands are hits too, so that every
@@ -63,17 +80,13 @@ impl Progress {
         if self.context.is_check && record.has_evidence {
             self.lift_limits(step);
         }
-        let limits = self.graph.get_limits(step);
-        let has_marker = |limits| record.markers.contains(&self.context.compute_marker(limits));
-        let is_marked = !record.markers.is_empty()
-            && [limits, self.get_limits(step)].into_iter().any(has_marker);
-        let admits_hit = self.admits_hit(step, record.cost.as_deref(), (is_marked, record.is_paid));
+        let admits_hit = self.admits_hit(step, record);
         let state = &mut self.steps[step];
         state.has_origin |= record.has_origin;
         let Some(Evidence { outcome, node }) = record.hit else { return };
         if !admits_hit
             // The bytes may be lost, and the worker that looks the step up fetches them first.
-            || self.context.requires_bytes && outcome.get_value().is_some() && !is_marked
+            || self.context.requires_bytes && outcome.get_value().is_some() && !record.has_run_marker
             || !state.is_settled() && requires_ancestors && state.unsettled_input_count > 0
         {
             return;
@@ -83,7 +96,6 @@ impl Progress {
         if state.get_outcome().is_none_or(|known| known == outcome) {
             state.executor = Some(node);
             state.witness = record.witness;
-            state.exceeds_limits = record.cost.as_ref().is_none_or(|cost| !cost.is_within(limits));
             state.is_sampling_candidate = self.context.is_resumed
                 || !(state.is_paid || record.is_paid || record.has_second_executor);
             state.is_unconfirmed = !state.is_published;

@@ -2,7 +2,7 @@
 //!
 //! Limits stop a step that may never finish. A step that has an outcome is known to finish, and so
 //! is everything that it demands or creates, so executing it again needs none. The graph's limits
-//! would not do: the outcome may come from another job or tenant, or from memo hits on its thunks.
+//! would not do: the outcome may come from another job, or from memo hits on its thunks.
 
 use super::Progress;
 use hashfold_model::{Limits, StepIndex};
@@ -17,20 +17,6 @@ impl Progress {
         } else {
             limits
         }
-    }
-
-    /// Limits under which another tenant would obtain the outcome of `step`.
-    pub(super) fn get_required_limits(&self, step: StepIndex) -> Limits {
-        match self.steps[step].exceeds_limits {
-            true => Limits::UNBOUNDED,
-            false => self.graph.get_limits(step),
-        }
-    }
-
-    /// Whether any outcome of the run may need more than `limits`.
-    pub fn exceeds_limits(&self, limits: Limits) -> bool {
-        let is_exceeded = |step: &StepIndex| !self.get_required_limits(*step).is_within(limits);
-        self.topology.order().iter().any(is_exceeded)
     }
 
     /// Notes that `step` had an outcome once, even if the run cannot use it.

@@ -3,8 +3,7 @@
 use super::Progress;
 use crate::RunContext;
 use hashfold_model::{
-    Claim, Cost, Evidence, Hash, LatestProducer, Location, Origin, Outcome, StepIndex, StepRecord,
-    Witness,
+    Cost, Evidence, Hash, LatestProducer, Location, Origin, Outcome, StepIndex, StepRecord, Witness,
 };
 use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
@@ -17,7 +16,8 @@ pub struct ComputationRecord {
     witness: Option<Witness>,
     cost: Option<Box<Cost>>,
     diagnostic: String,
-    marker: Option<Claim>,
+    /// The run has computed the outcome, and its tenant has not paid for it.
+    has_markers: bool,
     is_settled: bool,
     /// It repeats a paid hit that has the tenant's origin. It brings no new origin or cache hint, so
     /// the replicas that have the hit write nothing.
@@ -32,10 +32,12 @@ impl ComputationRecord {
     pub fn to_step_record(&self, context: &RunContext) -> (Hash, StepRecord) {
         let origin = Origin::new(context.tenant, context.job, self.is_settled);
         let repeated = self.evidence.first().filter(|_| self.is_repeated);
+        let run_marker = || context.compute_run_marker().filter(|_| context.depth > 0);
+        let markers = self.has_markers.then(|| [context.create_tenant_marker(), run_marker()]);
         let record = StepRecord {
             latest_producer: repeated
                 .map(|hit| LatestProducer { recorded_at_ms: 0, node: hit.node }),
-            claims: self.marker.into_iter().collect(),
+            claims: markers.into_iter().flatten().flatten().collect(),
             evidence: self.evidence.clone(),
             witnesses: self.witness.into_iter().collect(),
             cost: self.cost.as_deref().cloned(),
@@ -58,17 +60,12 @@ impl Progress {
         (state.has_origin, state.is_unconfirmed) = (true, false);
         let state = &self.steps[step];
         let evidence = state.get_outcome().zip(state.executor).into_iter();
-        // Without demands the key has its execution's cost, and a paid step's record may have none.
-        let has_cost = !state.is_paid && self.graph.iterate_demands(step).next().is_some();
-        let is_marked =
-            has_cost && is_new && self.context.depth > 0 && self.context.writes_markers();
         let record = ComputationRecord {
-            marker: is_marked.then(|| self.context.compute_marker(self.graph.get_limits(step))),
+            has_markers: is_new && !state.is_paid,
             key: self.hashes[step as usize],
             evidence: evidence.map(|(outcome, node)| Evidence { outcome, node }).collect(),
             witness: state.witness,
-            cost: has_cost
-                .then(|| Cost::new(None, Vec::new(), self.get_required_limits(step)).into()),
+            cost: None,
             diagnostic: self.get_diagnostic(step).to_owned(),
             is_settled: true,
             is_repeated,

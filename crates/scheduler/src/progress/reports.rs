@@ -100,7 +100,6 @@ impl Progress {
                 let hit_witness = self.context.create_witness(evidence, false, None);
                 state.witness = finished.witness.or(Some(hit_witness));
                 state.was_executed = finished.was_executed;
-                state.exceeds_limits = finished.exceeds_limits || state.has_lifted_limits;
                 if !self.context.is_check {
                     self.record_awaiting_step(step, finished.witness);
                 }

@@ -56,8 +56,6 @@ pub(super) struct StepState {
     pub is_persisted: bool,
     /// The outcome comes from an execution of this run, and not from the memo table.
     pub was_executed: bool,
-    /// The outcome may need more than the step's limits.
-    pub exceeds_limits: bool,
     /// The tenant has paid for it, or for a step that demands it.
     pub is_paid: bool,
     pub has_origin: bool,

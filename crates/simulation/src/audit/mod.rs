@@ -92,6 +92,7 @@ impl Audit {
             if !self.loss.is_replaced {
                 self.probe_evaluations().await;
             }
+            self.check_overcharges();
         }
         let nodes = &self.loss.unresponsive_nodes;
         if !wait_until(RECOVERY_TIMEOUT, || self.is_detected(nodes)).await {

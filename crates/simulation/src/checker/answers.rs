@@ -81,13 +81,19 @@ impl Checker {
         self.0.lock().check_answer(query, answer);
     }
 
-    pub fn check_report(&self, id: JobId, query: Query, report: &JobReport) {
+    pub fn check_report(
+        &self,
+        id: JobId,
+        query: Query,
+        report: &JobReport,
+        waived: hashfold_oracle::Bill,
+    ) {
         let history = &mut *self.0.lock();
         let job = history.jobs.get_mut(&id).expect("the job was recorded before its submission");
         job.is_reported = true;
         let (job, time) = (job.clone(), history.advance_time());
         history.get_tenant(job.tenant).retention.end_request(job.write, time);
-        history.check_job_totals(&job, report);
+        history.check_job_totals(&job, report, waived);
         if report.status.state == JobState::Cancelled && job.is_cancel_requested {
             return;
         }

@@ -3,15 +3,66 @@
 use super::{Checker, History, Job, Promise};
 use crate::workload::list_outputs;
 use hashfold_control::JobTotals;
-use hashfold_model::{Operation, StepIndex, TenantId};
+use hashfold_model::{JobId, NodeIndex, Operation, REPLICA_COUNT, StepIndex, TenantId};
 use hashfold_node::{JobReport, JobState};
 use hashfold_oracle::Bill;
+use std::collections::BTreeSet;
+use tokio::time::Instant;
 
 fn convert_totals(totals: JobTotals) -> Bill {
     Bill { execution_count: totals.execution_count, price: totals.price }
 }
 
+/// When enough nodes were impaired to make a record unreachable.
+#[derive(Default)]
+pub(super) struct Outages {
+    /// The nodes that a fault has affected since the last complete repair.
+    impaired_nodes: BTreeSet<NodeIndex>,
+    /// The start and the end of each outage.
+    intervals: Vec<(Instant, Option<Instant>)>,
+}
+
 impl Checker {
+    pub fn record_impaired_nodes(&self, nodes: &[NodeIndex]) {
+        let outages = &mut self.0.lock().outages;
+        let had_outage = outages.impaired_nodes.len() >= REPLICA_COUNT;
+        outages.impaired_nodes.extend(nodes);
+        if !had_outage && outages.impaired_nodes.len() >= REPLICA_COUNT {
+            outages.intervals.push((Instant::now(), None));
+        }
+    }
+
+    pub fn record_repair(&self, impaired_nodes: &[NodeIndex]) {
+        let outages = &mut self.0.lock().outages;
+        outages.impaired_nodes.retain(|node| impaired_nodes.contains(node));
+        if let Some((_, end @ None)) = outages.intervals.last_mut() {
+            *end = (outages.impaired_nodes.len() < REPLICA_COUNT).then(Instant::now);
+        }
+    }
+
+    /// A job may waive executions only if it ran during an outage.
+    pub fn check_waiver(&self, job: JobId, waived: Bill, [started_at, ended_at]: [Instant; 2]) {
+        let history = &mut *self.0.lock();
+        let overlaps = |(start, end): &(Instant, Option<Instant>)| {
+            *start <= ended_at && end.is_none_or(|end| end >= started_at)
+        };
+        if waived != Bill::default() && !history.outages.intervals.iter().any(overlaps) {
+            let description =
+                format!("job {job} waives {waived:?}, but all records were reachable");
+            history.report_violation(Promise::Billing, description);
+        }
+    }
+
+    pub fn check_overcharge(&self, tenant: TenantId, totals: JobTotals) {
+        let history = &mut *self.0.lock();
+        if !history.has_corrupt_execution(tenant)
+            && let Err(reason) =
+                history.get_tenant(tenant).billing.check_maximum(convert_totals(totals))
+        {
+            history.report_violation(Promise::Billing, format!("{tenant:?}: {reason}"));
+        }
+    }
+
     /// Whether the tenant has received an answer for each step of the job's workload.
     pub fn is_workload_answered(&self, job: &Job) -> bool {
         let history = &mut *self.0.lock();
@@ -20,14 +71,15 @@ impl Checker {
     }
 
     /// `totals` is the sum over the tenant's jobs, of which none may be unfinished.
-    pub fn check_bills(&self, tenant: TenantId, totals: JobTotals) {
+    pub fn check_bills(&self, tenant: TenantId, totals: JobTotals, waived: Bill) {
         let history = &mut *self.0.lock();
         if history.has_corrupt_execution(tenant) {
             return;
         }
         let billing = &history.get_tenant(tenant).billing;
-        let (is_exact, verdict) = (billing.is_exact(), billing.check_total(convert_totals(totals)));
-        history.exact_bill_count += usize::from(is_exact && totals.price > 0);
+        let (is_exact, verdict) =
+            (billing.is_exact(), billing.check_total(convert_totals(totals), waived));
+        history.exact_bill_count += usize::from(is_exact && totals.price > 0 && waived.price == 0);
         if let Err(reason) = verdict {
             history.report_violation(Promise::Billing, format!("{tenant:?}: {reason}"));
         }
@@ -50,15 +102,15 @@ impl History {
         self.corrupt_keys.iter().any(|key| job_counts.contains_key(key))
     }
 
-    pub(super) fn check_job_totals(&mut self, job: &Job, report: &JobReport) {
-        if let Some(reason) = self.find_wrong_total(job, report) {
+    pub(super) fn check_job_totals(&mut self, job: &Job, report: &JobReport, waived: Bill) {
+        if let Some(reason) = self.find_wrong_total(job, report, waived) {
             let description =
                 format!("job {} has {:?}, but {reason}", job.id, report.status.totals);
             self.report_violation(Promise::Billing, description);
         }
     }
 
-    fn find_wrong_total(&self, job: &Job, report: &JobReport) -> Option<String> {
+    fn find_wrong_total(&self, job: &Job, report: &JobReport, waived: Bill) -> Option<String> {
         let (totals, workload) = (report.status.totals, &job.workload);
         if let Some(budget) = job.options.budget.filter(|budget| totals.price > *budget) {
             return Some(format!("its budget is {budget}"));
@@ -91,8 +143,8 @@ impl History {
             |step: &&StepIndex| matches!(job.graph.get_operation(**step), Operation::Apply(_));
         let max_hit_count =
             demanded_steps.difference(&exclusive_steps).filter(is_application).count();
-        let is_plausible = minimum.is_at_most(convert_totals(totals))
-            && totals.memo_hit_count <= max_hit_count as u64;
+        let is_plausible = minimum.is_at_most(convert_totals(totals).add_bill(waived))
+            && totals.memo_hit_count <= max_hit_count as u64 + waived.execution_count;
         (report.status.state == JobState::Succeeded && !is_plausible).then(|| {
             format!("steps of no other job of the tenant cost {minimum:?}, and leave {max_hit_count} memo hits")
         })

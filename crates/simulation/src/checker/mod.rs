@@ -97,6 +97,7 @@ struct History {
     /// When every ready node first showed the corrupting node as suspect.
     suspected_at: Option<u64>,
     has_faults: bool,
+    outages: bills::Outages,
     /// Whether more than two disks have lost data, and their nodes answer again. A search can then
     /// miss a record. Only the gateway, which is not simulated, turns that miss into `lost`.
     may_lack_records: bool,

@@ -130,23 +130,29 @@ impl Client {
     /// Returns no outputs for a job that is released.
     pub async fn wait_for_outputs(&mut self, &Job { id, tenant, .. }: &Job) -> Result<Vec<Answer>> {
         let checker = self.cluster.checker.clone();
+        let cluster = self.cluster.clone();
         let (query, report) = self
             .call(|node| {
                 let (query, checker) =
                     (checker.start_query(tenant, QueryKind::Run(id)), checker.clone());
+                let cluster = cluster.clone();
                 async move {
                     match node.jobs.wait_for_report(tenant, id).await {
                         Err(JobError::Released(_)) if checker.may_be_released(tenant, id) => {
                             Ok((query, None))
                         }
-                        report => Ok((query, Some(report.map_err(describe_error)?))),
+                        report => {
+                            let report = report.map_err(describe_error)?;
+                            let waived = cluster.check_waiver(&node, id).map_err(describe_error)?;
+                            Ok((query, Some((report, waived))))
+                        }
                     }
                 }
             })
             .await?;
-        let Some(report) = report else { return Ok(Vec::new()) };
+        let Some((report, waived)) = report else { return Ok(Vec::new()) };
         tracing::info!(job = %id, state = ?report.status.state, totals = ?report.status.totals, "reported");
-        checker.check_report(id, query, &report);
+        checker.check_report(id, query, &report, waived);
         self.start_closure_check(tenant, id, &report.outputs);
         Ok(report.outputs)
     }

@@ -113,6 +113,7 @@ impl FaultInjector {
         // A damaged node that stays is one more source of wrong bytes.
         lost.retain(|index| !self.damaged_nodes.contains_key(index) || self.random.draw_bool(0.5));
         failed.extend(self.damaged_nodes.keys());
+        self.cluster.checker.record_impaired_nodes(&lost);
 
         let (kind, lost_at) = (self.draw_stop_kind(), Instant::now());
         self.cluster.network.heal();

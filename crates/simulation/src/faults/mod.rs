@@ -187,6 +187,11 @@ impl FaultInjector {
         tracing::info!(?fault, target, ?group, "injecting");
         cluster.checker.record_first_fault();
         self.has_original_disks &= !fault.changes_disks();
+        cluster.checker.record_impaired_nodes(match fault {
+            Fault::Partition | Fault::BlockLinks | Fault::DegradeNetwork => &targets,
+            Fault::StartNode | Fault::AddNode | Fault::Heal | Fault::WaitForRepair => &[],
+            _ => &targets[..1],
+        });
         match fault {
             Fault::StopNodes => cluster.stop_nodes(group, kind).await,
             Fault::StopAllNodes => {
@@ -406,6 +411,7 @@ impl FaultInjector {
         let removed = Vec::from_iter(self.leaving_nodes.extract_if(.., has_left));
         cluster.destroy_machines(&removed, StopKind::Kill).await;
         self.damaged_nodes.retain(|index, _| !removed.contains(index));
+        cluster.checker.record_repair(&Vec::from_iter(self.damaged_nodes.keys().copied()));
     }
 }
 

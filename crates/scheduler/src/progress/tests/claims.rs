@@ -9,7 +9,7 @@ fn run_steps(reported_count: StepIndex) -> (Progress, StatementId) {
     let mut scenario = Scenario::default();
     (0..2).for_each(|_| _ = scenario.add_step("sum", &[]));
     let mut progress = scenario.start_run(1);
-    progress.open_ledger(Some(Hash::default()), false);
+    progress.open_ledger(Some(Hash::default()));
     for step in 0..reported_count {
         let execution = PricedExecution { procedure_prefix: 0, usage: Usage::default() };
         let key = progress.hashes[step as usize];
@@ -49,7 +49,7 @@ fn is_block_settled(unreported_steps: &[StepIndex]) -> bool {
     let second = scenario.add_step("sum", &[Edge::Strict(first)]);
     scenario.add_step("sum", &[Edge::Strict(second)]);
     let mut progress = scenario.start_run(1);
-    progress.open_ledger(Some(Hash::default()), false);
+    progress.open_ledger(Some(Hash::default()));
     let send_assignments = |progress: &mut Progress| {
         while let Some((node, _)) = progress.poll_assignment() {
             progress.handle_assignment_reply(node, Ok(WorkerStatus::default()));

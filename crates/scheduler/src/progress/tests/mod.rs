@@ -114,7 +114,6 @@ impl Progress {
             hit_witness: None,
             is_unchecked_hit: false,
             is_check: false,
-            exceeds_limits: false,
             is_durable: false,
             charges: Default::default(),
             diagnostic: String::new(),
