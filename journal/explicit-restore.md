@@ -55,7 +55,8 @@ None of the rejected options was built, so they have no numbers.
 - The upgrade fixtures start on new ports, so they now pass through a restore, in which only the source replays the old entries.
 - A move asks every live member for one sync count. A member without a lease asks one seed every 2 s whether it is fenced.
 - Each node but the source scans a peer's control table once, and receives the records since its own last checkpoint.
-- Copies of a stopped cluster that start at their own addresses look like a restart, and serve without the command.
+- Copies of a stopped cluster that start at their own addresses look like a restart, and serve without the command. Above 24 nodes,
+  that also holds if they are only a majority: 19 such copies served beside 9 later disks, since few peers knew their later sync counts.
 - A backup in a bucket can reuse `Payload::Restore`, with another origin of the source's log and table.
 
 ## The receipt key

@@ -101,6 +101,11 @@ pub fn register_handlers(shared: &Arc<Shared>) {
 enum Blocker {
     #[error("node {0} has a newer or equal control log")]
     NewerCopy(NodeIndex),
+    #[error(
+        "node {0} has a newer control log, but was removed or has a damaged table; to continue \
+         without its entries, mark all copies again with `hashfold cluster restore --without {0}`"
+    )]
+    UnusableNewerCopy(NodeIndex),
     #[error("the copy of node {0} is from another cluster, or from another restore of this one")]
     OtherCluster(NodeIndex),
     #[error("node {0} was marked with a different --without")]
@@ -227,6 +232,8 @@ impl MarkedCopy {
             Err(Blocker::OtherAbsentNodes(node))
         } else if other.get_rank() > local.get_rank() {
             Err(Blocker::NewerCopy(node))
+        } else if other.summary.last_position > local.summary.last_position {
+            Err(Blocker::UnusableNewerCopy(node))
         } else {
             Ok(())
         }

@@ -237,6 +237,25 @@ async fn a_copy_with_a_lost_table_or_a_damaged_log_is_not_the_source() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_newer_log_without_its_table_is_given_up_only_by_the_operator() {
+    let tuning = Tuning { checkpoint_interval_bytes: 8 << 10, ..Tuning::default() };
+    let mut cluster = Cluster::start_tuned(3, 0, tuning).await;
+    cluster.publish_range(0, 0..10).await;
+    cluster.crash_node(0);
+    cluster.publish_range(2, 10..5000).await;
+    sleep(Duration::from_secs(1)).await;
+    cluster.mark_for_restore(&[]).await;
+    cluster.disks[&1].wipe();
+    hashfold_store::remove_files(&cluster.disks[&2], "control-table").unwrap();
+    cluster.start_nodes(0..3).await;
+    cluster.assert_no_node_serves().await;
+    cluster.mark_for_restore(&[2]).await;
+    cluster.start_nodes(0..3).await;
+    cluster.wait_until_settled().await;
+    cluster.assert_published(0..10).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_restore_does_not_wait_for_a_removed_member() {
     let mut cluster = Cluster::start(6).await;
     cluster.crash_node(5);
