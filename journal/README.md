@@ -27,6 +27,7 @@ Start with [the main design decisions](design.md). [Assumptions](assumptions.md)
 - [What limits a large run](coordination.md): batches of records, group owners and the coordinator.
 - [Surveys](surveys.md): finding lost values before planning again.
 - [Placement by resources](placement-by-resources.md): advertised memory and disk, and what fills a disk.
+- [The parts of a run](progress-parts.md): splitting `Progress` by concern.
 - [Typed aborts](typed-aborts.md): reasons instead of messages.
 - [Small caches and faults](small-caches-and-faults.md): what each adds to a job, measured.
 - [The overhead of a step](step-overhead.md), and of [a small job](small-jobs.md).

@@ -31,6 +31,17 @@ pub(crate) struct StepAssignment {
     pub binding: Binding,
     /// The step's producers may not know its worker, so the coordinator forwards their values.
     pub is_replanned: bool,
+    report: ReportState,
+}
+
+/// Whether a worker may have made a first execution of the step that the run has not heard of.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum ReportState {
+    #[default]
+    Complete,
+    Due,
+    /// The step was sent again while a report was due, so one may never arrive.
+    Uncertain,
 }
 
 /// The contents of one message to a worker.
@@ -209,6 +220,27 @@ impl Dispatcher {
         if outbox.steps.len() == 1 {
             self.workers_to_contact.insert(node);
         }
+    }
+
+    /// The step is being sent to a worker for its first execution.
+    pub fn expect_report(&mut self, step: StepIndex) {
+        let report = &mut self.placements[step as usize].report;
+        *report = if *report == ReportState::Complete {
+            ReportState::Due
+        } else {
+            ReportState::Uncertain
+        };
+    }
+
+    pub fn record_report(&mut self, step: StepIndex) {
+        let report = &mut self.placements[step as usize].report;
+        if *report == ReportState::Due {
+            *report = ReportState::Complete;
+        }
+    }
+
+    pub fn has_unreported_execution(&self, step: StepIndex) -> bool {
+        self.placements[step as usize].report != ReportState::Complete
     }
 
     /// Revokes the step from its worker, unless that is `informed_node`.

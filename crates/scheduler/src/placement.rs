@@ -72,7 +72,7 @@ pub enum WaitReason {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Placement {
+pub(crate) enum Decision {
     /// The planner chooses among the ready workers that the step does not avoid.
     Plan,
     Assign(NodeIndex),
@@ -151,26 +151,26 @@ pub(crate) fn place_step(
     workers: &[Candidate],
     turn: usize,
     now: Duration,
-) -> Placement {
+) -> Decision {
     let History { required, ref avoided_nodes, last_failure_time, .. } = *history;
     let suitable = (workers.iter())
         .filter(|w| !forbidden_nodes.contains(&w.node) && w.capacity.covers(required));
     let ready = suitable.clone().filter(|worker| worker.readiness == Readiness::Ready);
     let may_lack_space = history.disk_failures.is_some() || ready.clone().next().is_none();
     if may_lack_space && has_shortage_timed_out(history, suitable.clone(), now) {
-        return Placement::Unsatisfiable(AbortReason::DiskSpace);
+        return Decision::Unsatisfiable(AbortReason::DiskSpace);
     }
 
     let untried = ready.clone().filter(|worker| !avoided_nodes.contains(&worker.node));
     if let Some(node) = history.preferred_worker
         && untried.clone().any(|worker| worker.node == node)
     {
-        return Placement::Assign(node);
+        return Decision::Assign(node);
     }
     if untried.clone().next().is_some() {
         return match required == Resources::default() {
-            true => Placement::Plan,
-            false => Placement::Assign(select_large_worker(required, untried.collect(), turn)),
+            true => Decision::Plan,
+            false => Decision::Assign(select_large_worker(required, untried.collect(), turn)),
         };
     }
 
@@ -179,19 +179,19 @@ pub(crate) fn place_step(
         let delay = history.failure_count.checked_sub(1).map(compute_retry_delay);
         let end_time = last_failure_time + delay.unwrap_or_default();
         return match now < end_time {
-            true => Placement::Wait(WaitReason::Backoff { end_time }),
-            false => Placement::Assign(worker.node),
+            true => Decision::Wait(WaitReason::Backoff { end_time }),
+            false => Decision::Assign(worker.node),
         };
     }
     if suitable.clone().any(Candidate::is_available) {
-        return Placement::Wait(WaitReason::DiskSpace);
+        return Decision::Wait(WaitReason::DiskSpace);
     }
     match find_missing_resource(required, forbidden_nodes, workers) {
-        None => Placement::Wait(WaitReason::Worker),
+        None => Decision::Wait(WaitReason::Worker),
         Some(_) if suitable.clone().any(|w| w.may_be_restarting(last_failure_time, now)) => {
-            Placement::Wait(WaitReason::LargerWorker)
+            Decision::Wait(WaitReason::LargerWorker)
         }
-        Some(reason) => Placement::Unsatisfiable(reason),
+        Some(reason) => Decision::Unsatisfiable(reason),
     }
 }
 

@@ -12,33 +12,35 @@ fn run_steps(reported_count: StepIndex) -> (Progress, StatementId) {
     progress.open_ledger(Some(Hash::default()));
     for step in 0..reported_count {
         let execution = PricedExecution { procedure_prefix: 0, usage: Usage::default() };
-        let key = progress.hashes[step as usize];
+        let key = progress.dependencies.hashes[step as usize];
         let charges = vec![Charge::ClaimedReduction { key, execution, step }];
         progress.add_spending(step, Spending { charges, aborted_price: 0 });
         progress.report_execution(0, step);
     }
     let spending = progress.take_spending();
-    progress.ledger.add_spending(spending);
+    progress.ledger_mut().add_spending(spending);
     progress.withdraw_incomplete_blocks();
-    assert_eq!(progress.ledger.execution_count(), u64::from(reported_count));
-    let statement = progress.context.block_statements.unwrap().select_statement(0);
+    assert_eq!(progress.ledger_mut().execution_count(), u64::from(reported_count));
+    let statement = progress.dependencies.context.block_statements.unwrap().select_statement(0);
     (progress, statement)
 }
 
 #[test]
 fn complete_block_is_settled_without_a_further_write() {
     let (mut progress, block_statement) = run_steps(2);
-    assert_eq!(progress.ledger.take_claims(), []);
-    assert_eq!(progress.ledger.seal_statements().0, [block_statement]);
+    assert_eq!(progress.ledger_mut().take_claims(), []);
+    assert_eq!(progress.ledger_mut().seal_statements().0, [block_statement]);
 }
 
 #[test]
 fn block_with_an_unreported_step_is_claimed_under_another_statement() {
     let (mut progress, block_statement) = run_steps(1);
-    let [(key, statement)] = progress.ledger.take_claims()[..] else { panic!("expected 1 claim") };
-    assert_eq!(key, progress.hashes[0]);
+    let [(key, statement)] = progress.ledger_mut().take_claims()[..] else {
+        panic!("expected 1 claim")
+    };
+    assert_eq!(key, progress.dependencies.hashes[0]);
     assert_ne!(statement, block_statement);
-    assert_eq!(progress.ledger.seal_statements().0, [statement]);
+    assert_eq!(progress.ledger_mut().seal_statements().0, [statement]);
 }
 
 /// Runs a chain of three steps, each of which is first sent to a worker that fails if it is in
@@ -57,9 +59,9 @@ fn is_block_settled(unreported_steps: &[StepIndex]) -> bool {
     };
     send_assignments(&mut progress);
     for step in unreported_steps {
-        progress.dispatcher.unassign_step(*step, Some(0));
+        progress.placement.dispatcher.unassign_step(*step, Some(0));
     }
-    progress.needs_replanning = true;
+    progress.placement.request_plan();
     progress.update_plan();
     send_assignments(&mut progress);
     let mut keys = Vec::new();
@@ -72,13 +74,14 @@ fn is_block_settled(unreported_steps: &[StepIndex]) -> bool {
         progress.report_execution(0, step);
     }
     let spending = progress.take_spending();
-    progress.ledger.add_spending(spending);
+    progress.ledger_mut().add_spending(spending);
     progress.withdraw_incomplete_blocks();
-    assert_eq!(progress.ledger.execution_count(), 3);
-    let block_statement = progress.context.block_statements.unwrap().select_statement(0);
-    let claims = progress.ledger.take_claims();
+    assert_eq!(progress.ledger_mut().execution_count(), 3);
+    let block_statement =
+        progress.dependencies.context.block_statements.unwrap().select_statement(0);
+    let claims = progress.ledger_mut().take_claims();
     let claim_count = claims.iter().filter(|(key, _)| keys.contains(key)).count();
-    let is_settled = progress.ledger.seal_statements().0.contains(&block_statement);
+    let is_settled = progress.ledger_mut().seal_statements().0.contains(&block_statement);
     assert_eq!(claim_count, if is_settled { 0 } else { 3 });
     is_settled
 }

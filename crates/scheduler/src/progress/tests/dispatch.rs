@@ -33,7 +33,7 @@ fn has_value(assignment: &Assignment, step: StepIndex) -> bool {
 }
 
 fn list_later_bindings(progress: &Progress) -> [Binding; 2] {
-    let first = progress.dispatcher.get_placement(PRODUCER).binding.advance_by_handover();
+    let first = progress.placement.dispatcher.get_placement(PRODUCER).binding.advance_by_handover();
     [first, first.advance_by_handover()]
 }
 

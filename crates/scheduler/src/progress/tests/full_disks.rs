@@ -16,7 +16,7 @@ fn start_single_step() -> Progress {
 pub(super) fn wait_for_assignment(progress: &mut Progress) {
     progress.update_plan();
     while progress.count_assigned_steps() == 0 && progress.find_abort().is_none() {
-        progress.set_time(progress.dispatcher.now + Duration::from_millis(100));
+        progress.set_time(progress.placement.dispatcher.now + Duration::from_millis(100));
         progress.release_delayed_steps();
         progress.update_plan();
     }
@@ -26,14 +26,14 @@ pub(super) fn wait_for_assignment(progress: &mut Progress) {
 /// step is aborted, or `None` after an hour.
 fn measure_abort_time(mut create_result: impl FnMut(NodeIndex, u64) -> StepResult) -> Option<u64> {
     let mut progress = start_single_step();
-    while progress.find_abort().is_none() && progress.dispatcher.now.as_secs() < 3600 {
-        progress.set_time(progress.dispatcher.now + Duration::from_secs(3));
+    while progress.find_abort().is_none() && progress.placement.dispatcher.now.as_secs() < 3600 {
+        progress.set_time(progress.placement.dispatcher.now + Duration::from_secs(3));
         let node = progress.get_assignee(STEP);
-        let result = create_result(node, progress.dispatcher.now.as_secs());
+        let result = create_result(node, progress.placement.dispatcher.now.as_secs());
         progress.report_step(node, (STEP, Binding::default()), result);
         wait_for_assignment(&mut progress);
     }
-    progress.find_abort().map(|_| progress.dispatcher.now.as_secs())
+    progress.find_abort().map(|_| progress.placement.dispatcher.now.as_secs())
 }
 
 #[test]
@@ -78,13 +78,13 @@ fn refusals_that_precede_the_reports_neither_double_the_delay_nor_stop_the_rotat
         let node = progress.get_assignee(STEP);
         execution_counts[node as usize] += 1;
         progress.handle_assignment_reply(node, Ok(WorkerStatus::default()));
-        let failure_time = progress.dispatcher.now + Duration::from_secs(1);
+        let failure_time = progress.placement.dispatcher.now + Duration::from_secs(1);
         progress.set_time(failure_time);
         progress.handle_assignment_reply(node, Err(Refusal::DiskFull(OtherData)));
         progress.report_step(node, (STEP, Binding::default()), create_disk_failure(OtherData));
         wait_for_assignment(&mut progress);
         progress.handle_assignment_reply(node, Ok(WorkerStatus::default()));
-        let delay = progress.dispatcher.now - failure_time;
+        let delay = progress.placement.dispatcher.now - failure_time;
         assert!(delay <= Duration::from_secs(2), "{delay:?}");
     }
     assert!(execution_counts.iter().all(|count| *count >= 5), "{execution_counts:?}");

@@ -29,7 +29,7 @@ fn start_single_step(worker_count: u32, capacities: &[Resources]) -> Progress {
 fn report_and_replan(progress: &mut Progress, result: StepResult) -> Option<NodeIndex> {
     progress.report_step(progress.get_assignee(STEP), (STEP, Binding::default()), result);
     wait_for_assignment(progress);
-    progress.dispatcher.find_worker(STEP)
+    progress.placement.dispatcher.find_worker(STEP)
 }
 
 fn create_memory_failure() -> StepResult {
@@ -44,9 +44,11 @@ fn find_abort_reason(progress: &Progress) -> Option<AbortReason> {
 /// Lets each execution fail after `duration_s`, and returns the workers that had the step.
 fn fail_writes_until_aborted(progress: &mut Progress, duration_s: u64) -> Vec<NodeIndex> {
     let mut nodes = Vec::new();
-    while let Some(node) = progress.dispatcher.find_worker(STEP).filter(|_| nodes.len() < 100) {
+    while let Some(node) =
+        progress.placement.dispatcher.find_worker(STEP).filter(|_| nodes.len() < 100)
+    {
         nodes.push(node);
-        progress.set_time(progress.dispatcher.now + Duration::from_secs(duration_s));
+        progress.set_time(progress.placement.dispatcher.now + Duration::from_secs(duration_s));
         report_and_replan(progress, create_disk_failure(LargeResult));
     }
     assert_eq!(find_abort_reason(progress), Some(AbortReason::DiskSpace));
@@ -75,7 +77,7 @@ fn step_that_fits_on_no_member_is_aborted_after_one_execution() {
         let mut progress = start_single_step(2, &[SMALL; 3]);
         assert_eq!(report_and_replan(&mut progress, result), None);
         assert_eq!(find_abort_reason(&progress), Some(expected_reason));
-        assert_eq!(progress.dispatcher.now, Duration::ZERO);
+        assert_eq!(progress.placement.dispatcher.now, Duration::ZERO);
     }
 }
 
@@ -84,7 +86,7 @@ fn step_is_aborted_only_if_the_larger_worker_stays_unusable() {
     let mut progress = start_single_step(3, &[SMALL, SMALL, SMALL, LARGE]);
     assert_eq!(report_and_replan(&mut progress, create_memory_failure()), None);
     assert!(matches!(find_abort_reason(&progress), Some(AbortReason::StepMemory { .. })));
-    assert!((60..62).contains(&progress.dispatcher.now.as_secs()));
+    assert!((60..62).contains(&progress.placement.dispatcher.now.as_secs()));
 }
 
 #[test]
@@ -136,9 +138,9 @@ fn assert_abort_after_late_reports(progress: &mut Progress, times_s: &[u64]) {
         assert!(progress.find_abort().is_none());
         progress.set_time(Duration::from_secs(*elapsed_s));
         let node = progress.get_assignee(STEP);
-        progress.dispatcher.unassign_step(STEP, Some(node));
+        progress.placement.dispatcher.unassign_step(STEP, Some(node));
         progress.report_step(node, (STEP, Binding::default()), create_disk_failure(LargeResult));
-        assert_eq!(progress.attempts.list_excluded_nodes(STEP).last(), Some(&node));
+        assert_eq!(progress.placement.attempts.list_excluded_nodes(STEP).last(), Some(&node));
         wait_for_assignment(progress);
     }
     assert!(progress.find_abort().is_some());

@@ -38,13 +38,13 @@ fn check_that_keeps_missing_an_object_also_tries_the_node_that_it_avoids() {
     progress.report_execution(executor, 0);
     assert!(progress.request_check(0, CheckPurpose::Requested, &[]));
     let compiler = (executor + 1) % 3;
-    progress.attempts.open_attempt(0).history.avoided_nodes.push(compiler);
+    progress.placement.attempts.open_attempt(0).history.avoided_nodes.push(compiler);
     let mut assignees = Vec::new();
     for elapsed_s in 0..20 {
         progress.set_time(Duration::from_secs(elapsed_s));
         progress.release_delayed_steps();
         progress.update_plan();
-        if let Some(node) = progress.dispatcher.find_worker(0) {
+        if let Some(node) = progress.placement.dispatcher.find_worker(0) {
             assignees.push(node);
             report_miss(&mut progress, "unreachable");
         }
@@ -55,7 +55,7 @@ fn check_that_keeps_missing_an_object_also_tries_the_node_that_it_avoids() {
 #[test]
 fn nested_run_stops_only_for_repeated_misses_of_one_object() {
     let mut progress = start_single_step();
-    progress.context.depth = 1;
+    progress.dependencies.context.depth = 1;
     for index in 0..100 {
         report_miss(&mut progress, &index.to_string());
         progress.update_plan();
@@ -76,7 +76,7 @@ fn nested_run_names_the_missing_entry_of_a_tree_after_an_attempt_to_locate_it() 
     let tree = scenario.add_input(100, &[0]);
     scenario.add_step("list", &[tree]);
     let mut progress = scenario.start_run(3);
-    progress.context.depth = 1;
+    progress.dependencies.context.depth = 1;
     assert_eq!(progress.find_missing_input(), None);
     let object = create_handle("entry", 0).hash;
     let missing = MissingInput { object, inputs: Vec::from_iter(ValueId::from_edge(tree)) };
@@ -126,7 +126,9 @@ fn plan_with_cache(progress: &mut Progress, cached_steps: &[StepIndex]) -> usize
 }
 
 fn list_assigned_steps(progress: &Progress) -> Vec<StepIndex> {
-    (0..CHAIN_LENGTH).filter(|step| progress.dispatcher.find_worker(*step).is_some()).collect()
+    (0..CHAIN_LENGTH)
+        .filter(|step| progress.placement.dispatcher.find_worker(*step).is_some())
+        .collect()
 }
 
 #[test]
@@ -174,14 +176,14 @@ fn durable_output_that_a_tree_keeps_missing_is_computed_again() {
             progress.update_plan();
         }
     }
-    assert!(progress.dispatcher.find_worker(entry).is_some());
+    assert!(progress.placement.dispatcher.find_worker(entry).is_some());
 }
 
 /// Lets `reader` miss the value of `input` for ten seconds, during which no node lends a value.
 fn miss_repeatedly(progress: &mut Progress, reader: StepIndex, input: StepIndex) {
     let object = progress.find_value(input).unwrap().handle.hash;
     for elapsed_s in 0..10 {
-        if let Some(node) = progress.dispatcher.find_worker(reader) {
+        if let Some(node) = progress.placement.dispatcher.find_worker(reader) {
             progress.handle_missing_input(node, reader, MissingInput { object, inputs: vec![] });
         }
         progress.set_time(Duration::from_secs(elapsed_s));
@@ -199,7 +201,7 @@ fn durable_output_that_a_reader_of_its_tree_keeps_missing_is_computed_again() {
     progress.report_execution(progress.get_assignee(entry), entry);
     progress.handle_persistence(entry, None);
     miss_repeatedly(&mut progress, reader, entry);
-    assert!(progress.dispatcher.find_worker(entry).is_some());
+    assert!(progress.placement.dispatcher.find_worker(entry).is_some());
 }
 
 #[test]
@@ -214,7 +216,7 @@ fn durable_tree_whose_selected_entry_keeps_being_missed_is_computed_again() {
         progress.handle_persistence(step, None);
     }
     miss_repeatedly(&mut progress, reader, entry);
-    assert!(progress.dispatcher.find_worker(tree).is_some());
+    assert!(progress.placement.dispatcher.find_worker(tree).is_some());
 }
 
 #[test]

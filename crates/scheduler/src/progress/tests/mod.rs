@@ -90,7 +90,7 @@ impl Scenario {
 
 impl Progress {
     fn get_assignee(&self, step: StepIndex) -> NodeIndex {
-        self.dispatcher.find_worker(step).expect("the step is assigned")
+        self.placement.dispatcher.find_worker(step).expect("the step is assigned")
     }
 
     fn report_step(
@@ -119,5 +119,27 @@ impl Progress {
             diagnostic: String::new(),
         };
         self.report_step(node, (step, Binding::default()), StepResult::Finished(finished));
+    }
+
+    fn handle_missing_input(
+        &mut self,
+        node: NodeIndex,
+        step: StepIndex,
+        missing: crate::MissingInput,
+    ) {
+        self.placement.handle_missing_input(
+            &mut self.dependencies,
+            &self.verification,
+            node,
+            step,
+            missing,
+        );
+    }
+
+    fn build_assignment(&mut self, max_bytes: u64) -> Option<(NodeIndex, crate::Assignment)> {
+        let result =
+            self.placement.build_assignment(&mut self.dependencies, &self.verification, max_bytes);
+        self.dispatch_events();
+        result
     }
 }

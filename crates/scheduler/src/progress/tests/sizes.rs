@@ -94,7 +94,7 @@ fn coordinator_keeps_a_bounded_total_of_the_logs_of_failed_and_aborted_steps() {
             ),
         };
         progress.report_step(0, (step, Binding::default()), result);
-        kept_bytes += match &progress.steps.errors[&step] {
+        kept_bytes += match &progress.dependencies.steps.errors[&step] {
             StepError::Failure { diagnostic: text, .. }
             | StepError::Aborted(StepAbort { diagnostic: text, .. }) => text.len(),
             StepError::DeterminismFault => panic!("step {step} has a fault"),

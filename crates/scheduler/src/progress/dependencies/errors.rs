@@ -1,11 +1,11 @@
 //! Passes aborts and determinism faults on to the steps that depend on them.
 
-use super::{Progress, StepError};
+use super::{Dependencies, StepError, StepEvent};
 use crate::{AbortReason, StepAbort};
 use hashfold_model::{Hash, StepIndex};
 
-impl Progress {
-    pub(super) fn abort_step(&mut self, step: StepIndex, abort: impl Into<StepAbort>) {
+impl Dependencies {
+    pub fn abort_step(&mut self, step: StepIndex, abort: impl Into<StepAbort>) {
         let StepAbort { reason, diagnostic } = abort.into();
         if let AbortReason::Limit(_) = reason {
             self.await_logged_inputs(step);
@@ -14,7 +14,7 @@ impl Progress {
         self.fail_step(step, StepError::Aborted(StepAbort { reason, diagnostic }));
     }
 
-    pub(super) fn fail_step(&mut self, step: StepIndex, error: StepError) {
+    pub fn fail_step(&mut self, step: StepIndex, error: StepError) {
         if self.steps.errors.get(&step) == Some(&StepError::DeterminismFault) {
             return;
         }
@@ -23,20 +23,18 @@ impl Progress {
         self.block_consumers(step, step);
     }
 
-    pub(super) fn block_step(&mut self, step: StepIndex, cause: StepIndex) {
+    pub fn block_step(&mut self, step: StepIndex, cause: StepIndex) {
         self.steps[step].cause = Some(cause);
-        self.dispatcher.unassign_step(step, None);
-        self.end_check(step);
+        self.events.push_back(StepEvent::Blocked(step));
     }
 
     /// A fault also overrides settled outcomes and other errors.
-    pub(super) fn block_consumers(&mut self, first: StepIndex, cause: StepIndex) {
+    pub fn block_consumers(&mut self, first: StepIndex, cause: StepIndex) {
         let topology = self.topology.clone();
         let is_fault = self.steps.errors[&cause] == StepError::DeterminismFault;
         let is_failure = matches!(self.steps.errors[&cause], StepError::Failure { .. });
         let overrides_abort = is_failure && self.evaluates_all_demands();
-        // A plan may have left out the other demands of a blocked step.
-        self.needs_replanning |= self.evaluates_all_demands();
+        self.events.push_back(StepEvent::Failed(first));
         let mut stack = topology.get_consumers(first).to_vec();
         while let Some(step) = stack.pop() {
             let state = &self.steps[step];
@@ -47,12 +45,11 @@ impl Progress {
                     StepError::Failure { .. } => !is_fault,
                 },
                 // A result must not count as executed twice if one of its ancestors was not.
-                None => {
-                    !is_fault
-                        && !self.context.executes_twice
-                        && state.is_settled()
-                        && self.dispatcher.find_worker(step).is_none()
+                None if !is_fault && !self.context.executes_twice && state.is_settled() => {
+                    self.events.push_back(StepEvent::InputFailed { step, cause });
+                    true
                 }
+                None => false,
             };
             if !is_unaffected {
                 self.block_step(step, cause);

@@ -1,10 +1,9 @@
 //! Applies what is known before a run starts: records, publications and stored selections.
 
-use super::Progress;
-use crate::{Charge, RunContext};
+use super::{Dependencies, Provenance};
+use crate::RunContext;
 use hashfold_model::{
-    Cost, DiagnosticBudget, Edge, Evidence, Graph, Location, NodeList, Outcome, Selector,
-    StepIndex, StepRecord, Witness,
+    Cost, DiagnosticBudget, Evidence, Location, NodeList, Outcome, StepIndex, StepRecord, Witness,
 };
 use smallvec::smallvec;
 
@@ -14,10 +13,10 @@ pub struct RecordSummary {
     pub is_paid: bool,
     has_evidence: bool,
     has_origin: bool,
-    has_second_executor: bool,
+    pub(crate) has_second_executor: bool,
     hit: Option<Evidence>,
-    witness: Option<Witness>,
-    cost: Option<Box<Cost>>,
+    pub(crate) witness: Option<Witness>,
+    pub(crate) cost: Option<Box<Cost>>,
     /// Only a nested run can find a record that an enclosing run has marked.
     has_run_marker: bool,
     diagnostic: Box<str>,
@@ -50,7 +49,7 @@ impl RecordSummary {
     }
 }
 
-impl Progress {
+impl Dependencies {
     /// An unpaid answer is a hit only if its demands are, so that its resolved key leads to its price.
     fn admits_hit(&self, step: StepIndex, record: &RecordSummary) -> bool {
         let state = &self.steps[step];
@@ -62,97 +61,72 @@ impl Progress {
                 (None, None) => false,
             }
         };
-        state.is_paid
+        state.is_paid()
             || self.context.is_check
             || self.topology.is_demanded(step) && state.unsettled_input_count == 0 && has_cost()
     }
 
-    /// Uses the record under the step's computation hash. Call it in ascending step order.
-    ///
-    /// With `requires_ancestors`, a hit counts only if its demands are hits too, so that every
-    /// key that it depends on is compared with the faults and the suspects.
+    /// Returns whether the record is a hit.
     pub fn apply_record(
         &mut self,
         step: StepIndex,
         record: &RecordSummary,
         requires_ancestors: bool,
-    ) {
+    ) -> bool {
         if self.context.is_check && record.has_evidence {
             self.lift_limits(step);
         }
         let admits_hit = self.admits_hit(step, record);
         let state = &mut self.steps[step];
-        state.has_origin |= record.has_origin;
-        let Some(Evidence { outcome, node }) = record.hit else { return };
+        if record.has_origin {
+            state.record.add_origin();
+        }
+        let Some(Evidence { outcome, node }) = record.hit else { return false };
         if !admits_hit
             // The bytes may be lost, and the worker that looks the step up fetches them first.
             || self.context.requires_bytes && outcome.get_value().is_some() && !record.has_run_marker
             || !state.is_settled() && requires_ancestors && state.unsettled_input_count > 0
         {
-            return;
+            return false;
         }
         self.steps.set_diagnostic(step, &record.diagnostic);
         let state = &mut self.steps[step];
-        if state.get_outcome().is_none_or(|known| known == outcome) {
+        let is_hit = state.get_outcome().is_none_or(|known| known == outcome);
+        if is_hit {
             state.executor = Some(node);
             state.witness = record.witness;
-            state.is_sampling_candidate = self.context.is_resumed
-                || !(state.is_paid || record.is_paid || record.has_second_executor);
-            state.is_unconfirmed = !state.is_published;
+            if !state.is_published() {
+                state.record.mark_unconfirmed();
+            }
             self.steps[step].set_outcome(outcome, smallvec![node]);
-            // A job pays for its own executions only when it ends.
-            if self.context.is_resumed && (self.context.is_check || !record.is_paid) {
-                self.record_awaiting_step(step, record.witness);
-            }
-            if self.context.requires_whole_costs && !self.steps[step].is_paid {
-                // Nothing is owed beneath a paid key, whose children may be unreachable.
-                let cost = record.cost.as_deref().filter(|_| !record.is_paid).cloned();
-                let (key, cost) =
-                    (self.hashes[step as usize], cost.or(record.is_paid.then(Cost::default)));
-                self.spending.charges.push(Charge::Reduction { key, cost });
-            }
             self.settle_step(step, false);
             if let Some(cost) = &record.cost
-                && !self.steps[step].is_paid
+                && !self.steps[step].is_paid()
                 && !self.context.is_check
                 && self.graph.iterate_demands(step).next().is_none()
             {
                 self.confirm_cost(step, cost);
             }
         }
+        is_hit
     }
 
     /// Uses an outcome that was returned to the tenant before. Call it before `apply_record`.
     pub fn apply_publication(&mut self, step: StepIndex, outcome: Outcome) {
         self.apply_payment(step);
-        self.steps[step].is_published = true;
+        self.steps[step].provenance = Provenance::Published;
         self.steps[step].set_outcome(outcome, NodeList::new());
         self.settle_step(step, false);
-    }
-
-    /// The demanded selections of a path from a located object. `graph` is the run's graph.
-    pub fn list_stored_selections<'a>(
-        &self,
-        graph: &'a Graph,
-    ) -> Vec<(StepIndex, &'a str, &Location)> {
-        let describe = |step: &StepIndex| match (
-            graph.get_operation(*step).get_selector(),
-            graph.get_edges(*step),
-        ) {
-            (Some(Selector::Path(path)), [Edge::Reference(index)]) => {
-                Some((*step, path, self.objects.locations[*index as usize].as_ref()?))
-            }
-            _ => None,
-        };
-        self.topology.order().iter().filter_map(describe).collect()
     }
 
     /// Uses the value of a selection that the coordinator resolved itself, with its true holders.
     pub fn apply_selection(&mut self, step: StepIndex, location: Location) {
         let (outcome, state) = (Outcome::Value(location.handle), &mut self.steps[step]);
         if state.get_outcome().is_none_or(|known| known == outcome) {
-            state.is_unconfirmed |= !state.is_settled();
-            state.was_executed = true;
+            if !state.is_settled() {
+                state.record.mark_unconfirmed();
+                state.provenance = Provenance::Executed;
+            }
             state.executor.get_or_insert(self.local_node);
             state.witness.get_or_insert(self.context.create_witness(
                 Evidence { outcome, node: self.local_node },
@@ -166,6 +140,23 @@ impl Progress {
 
     /// Notes that the tenant can already find the step by its hash.
     pub fn apply_known_origin(&mut self, step: StepIndex) {
-        self.steps[step].has_origin = true;
+        self.steps[step].record.add_origin();
+    }
+
+    /// Settles the demanded steps that have settled in `other`, another run of the graph.
+    pub fn copy_outcomes(&mut self, other: &Self) {
+        for step in self.topology.clone().order().iter().copied() {
+            let (source, state) = (&other.steps[step], &mut self.steps[step]);
+            if let Some(outcome) = source.get_outcome()
+                && source.is_settled()
+                && source.cause.is_none()
+            {
+                let holders = source.find_value().map(|value| value.holders.clone());
+                state.set_outcome(outcome, holders.unwrap_or_default());
+                (state.executor, state.witness) = (source.executor, source.witness);
+                self.lift_limits(step);
+                self.settle_step(step, false);
+            }
+        }
     }
 }

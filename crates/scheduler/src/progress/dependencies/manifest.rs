@@ -1,7 +1,6 @@
 //! Carries what one job has settled to a later job with the same steps.
 
-use super::Progress;
-use super::steps::Availability;
+use super::{Availability, Dependencies, Durability, Precedent, RecordState};
 use crate::Topology;
 use hashfold_model::{Handle, Location, NodeIndex, Outcome, StepIndex, StepOrigins};
 use std::sync::Arc;
@@ -21,7 +20,7 @@ struct Entry {
     holders: [NodeIndex; 2],
     availability: Availability,
     is_persisted: bool,
-    is_unconfirmed: bool,
+    record: RecordState,
 }
 
 /// A manifest, seen from the steps of a later graph.
@@ -46,15 +45,14 @@ impl Inheritance {
     }
 }
 
-impl Progress {
-    /// It is valid once the job's records are acknowledged and its statements are settled.
-    pub fn create_manifest(&self) -> Manifest {
+impl Dependencies {
+    pub fn create_manifest(&self, is_withheld: impl Fn(StepIndex) -> bool) -> Manifest {
         let mut entries: Vec<Option<Entry>> = Vec::with_capacity(self.steps.len());
         for step in 0..self.steps.len() as StepIndex {
             let state = &self.steps[step];
             let is_included = state.is_settled()
                 && state.cause.is_none()
-                && !self.is_beyond_budget(step)
+                && !is_withheld(step)
                 && self.graph.iterate_demands(step).all(|input| entries[input as usize].is_some());
             let create_entry = |(value, executor): (&Location, NodeIndex)| {
                 let holder = value.holders.first().copied().unwrap_or(executor);
@@ -65,8 +63,8 @@ impl Progress {
                     executor,
                     holders: [holder, reader.unwrap_or(holder)],
                     availability: state.availability,
-                    is_persisted: state.is_output && state.is_persisted,
-                    is_unconfirmed: state.is_unconfirmed,
+                    is_persisted: state.is_output() && state.is_persisted(),
+                    record: state.record,
                 }
             };
             entries.push(
@@ -76,7 +74,7 @@ impl Progress {
         Manifest { topology: self.topology.clone(), entries }
     }
 
-    /// Settles the steps that `inheritance` has a value for. Call it before every other `apply_*`.
+    /// The steps are paid for, so they cause no events.
     pub fn apply_inheritance(&mut self, inheritance: &Inheritance) {
         for step in 0..self.steps.len() as StepIndex {
             let state = &mut self.steps[step];
@@ -92,10 +90,10 @@ impl Progress {
                 entry.holders[..1 + usize::from(entry.holders[0] != entry.holders[1])].into();
             state.set_outcome(Outcome::Value(entry.handle), holders);
             (state.executor, state.unsettled_input_count) = (Some(entry.executor), 0);
-            (state.availability, state.is_unconfirmed) = (entry.availability, entry.is_unconfirmed);
-            (state.is_paid, state.has_origin, state.has_lifted_limits) = (true, true, true);
+            (state.availability, state.record) = (entry.availability, entry.record);
+            state.record.add_origin();
+            state.precedent = Precedent::Paid;
             self.steps.settle_outcome(step);
-            self.paid_step_count += 1;
             self.outputs.queue_persistence(step, &self.steps);
         }
     }
@@ -104,8 +102,9 @@ impl Progress {
     /// failed since.
     pub fn inherit_durability(&mut self, inheritance: &Inheritance) {
         for step in self.outputs.steps() {
-            self.steps[*step].is_persisted |=
-                inheritance.find_entry(*step).is_some_and(|entry| entry.is_persisted);
+            if inheritance.find_entry(*step).is_some_and(|entry| entry.is_persisted) {
+                self.steps[*step].durability = Durability::Durable;
+            }
         }
         self.outputs.discard_persisted(&self.steps);
     }

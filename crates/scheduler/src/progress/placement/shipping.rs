@@ -1,11 +1,12 @@
 //! Builds the messages that tell workers their steps, and takes their replies.
 
-use super::{CheckPurpose, Progress};
+use super::Placement;
 use crate::dispatch::Outbox;
 use crate::messages::EDGE_BYTES;
-use crate::planner::PlanningState;
+use crate::progress::dependencies::Dependencies;
+use crate::progress::verification::{CheckPurpose, Verification};
 use crate::{
-    AbortReason, AssignedStep, Assignment, ExecutionMode, KnownValue, Refusal, Report, Route,
+    AbortReason, AssignedStep, Assignment, ExecutionMode, KnownValue, Refusal, Route,
     ShippedOperation, ValueId, WorkerStatus,
 };
 use hashfold_model::{Edge, NodeIndex, NodeList, Operation, Set, StepIndex};
@@ -17,15 +18,21 @@ const FURTHER_STEP_BYTES: u64 = 64 << 20;
 /// The worker fetches an assignment's further literals from the coordinator.
 const MAX_INLINED_BYTES: usize = 16 << 20;
 
-impl Progress {
+impl Placement {
     /// Forwards the value of `step` to the consumers that its producer may not have told. Unless
     /// `is_assignee`, the step had been taken from its reporter. Then no consumer is sure to have the
     /// value: the reporter may have dropped their list.
-    pub(super) fn announce_value(&mut self, step: StepIndex, is_assignee: bool) {
+    #[inline]
+    pub fn announce_value(
+        &mut self,
+        dependencies: &Dependencies,
+        step: StepIndex,
+        is_assignee: bool,
+    ) {
         if is_assignee && self.plan_count <= 1 {
             return;
         }
-        for consumer in self.topology.get_consumers(step) {
+        for consumer in dependencies.topology.get_consumers(step) {
             let placement = self.dispatcher.get_placement(*consumer);
             // The consumer's node may have received the value, and forgotten it, before the consumer.
             if let Some(node) = placement.worker
@@ -39,13 +46,6 @@ impl Progress {
         }
     }
 
-    pub fn handle_report(&mut self, node: NodeIndex, report: Report) {
-        for step_report in report.steps {
-            self.handle_step_report(node, step_report);
-        }
-        self.dispatcher.handle_report(node, report.status);
-    }
-
     pub fn handle_assignment_reply(
         &mut self,
         node: NodeIndex,
@@ -55,11 +55,13 @@ impl Progress {
     }
 
     /// Finds the workers that have missed a message. Call it periodically.
-    pub fn probe_workers(&mut self) {
-        let is_known = |input: StepIndex| self.steps[input].find_available_value().is_some();
+    pub fn probe_workers(&mut self, dependencies: &Dependencies) {
+        let is_known =
+            |input: StepIndex| dependencies.steps[input].find_available_value().is_some();
         let has_retries = self.is_waiting_for_objects();
-        self.dispatcher
-            .probe_workers(has_retries, |step| self.graph.iterate_demands(step).all(is_known));
+        self.dispatcher.probe_workers(has_retries, |step| {
+            dependencies.graph.iterate_demands(step).all(is_known)
+        });
     }
 
     /// Makes `poll_assignment` return a message for `node`, even an empty one.
@@ -68,12 +70,21 @@ impl Progress {
     }
 
     /// The next message for a worker. Pass the call's result to `handle_assignment_reply`.
-    pub fn poll_assignment(&mut self) -> Option<(NodeIndex, Assignment)> {
-        self.build_assignment(MAX_ASSIGNMENT_BYTES)
+    pub fn poll_assignment(
+        &mut self,
+        dependencies: &mut Dependencies,
+        verification: &Verification,
+    ) -> Option<(NodeIndex, Assignment)> {
+        self.build_assignment(dependencies, verification, MAX_ASSIGNMENT_BYTES)
     }
 
     /// Defers the steps that do not fit in `max_bytes`, and aborts one that does not fit alone.
-    pub(super) fn build_assignment(&mut self, max_bytes: u64) -> Option<(NodeIndex, Assignment)> {
+    pub fn build_assignment(
+        &mut self,
+        dependencies: &mut Dependencies,
+        verification: &Verification,
+        max_bytes: u64,
+    ) -> Option<(NodeIndex, Assignment)> {
         let (node, outbox, has_more_steps) = self.dispatcher.poll_outbox()?;
         let Outbox { mut steps, forwarded, rerouted, revoked } = outbox;
         let mut builder = AssignmentBuilder::default();
@@ -81,23 +92,27 @@ impl Progress {
         builder.assignment.has_more_steps = Some(has_more_steps);
         builder.assignment.steps.reserve(steps.len());
         builder.assignment.values.reserve(steps.len() / 2);
-        forwarded.into_iter().for_each(|step| builder.add_value(self, ValueId::Step(step)));
+        forwarded
+            .into_iter()
+            .for_each(|step| builder.add_value(self, dependencies, ValueId::Step(step)));
         builder.assignment.routes =
-            rerouted.into_iter().map(|step| self.find_route(step)).collect();
+            rerouted.into_iter().map(|step| self.find_route(dependencies, step)).collect();
         let mut remaining_bytes = None;
         while let Some(step) = steps.pop_front() {
             let is_unlocated = |edge: &Edge| {
                 matches!(ValueId::from_edge(*edge), Some(ValueId::Object(index))
                     if self.objects.locations[index as usize].is_none())
             };
-            if self.graph.get_edges(step).iter().any(is_unlocated) {
+            if dependencies.graph.get_edges(step).iter().any(is_unlocated) {
                 self.dispatcher.unassign_step(step, Some(node));
                 self.needs_replanning = true;
                 continue;
             }
-            let operation =
-                ShippedOperation::InGraph(self.graph.clone(), self.graph.get_operation_index(step));
-            let step_bytes = builder.measure_step(&operation, self.graph.get_edges(step));
+            let operation = ShippedOperation::InGraph(
+                dependencies.graph.clone(),
+                dependencies.graph.get_operation_index(step),
+            );
+            let step_bytes = builder.measure_step(&operation, dependencies.graph.get_edges(step));
             remaining_bytes = Some(match remaining_bytes {
                 None if step_bytes > max_bytes => {
                     let reason = AbortReason::OversizedStep {
@@ -105,8 +120,8 @@ impl Progress {
                         limit_bytes: max_bytes,
                     };
                     self.dispatcher.unassign_step(step, Some(node));
-                    self.abort_step(step, reason);
-                    steps.retain(|step| self.dispatcher.find_worker(*step) == Some(node));
+                    dependencies.abort_step(step, reason);
+                    steps.retain(|step| dependencies.steps[*step].cause.is_none());
                     continue;
                 }
                 None => FURTHER_STEP_BYTES.min(max_bytes - step_bytes),
@@ -120,41 +135,50 @@ impl Progress {
                     break;
                 }
             });
-            builder.add_inputs(self, step);
-            let (assigned, limits) = (self.describe_step(step), self.get_limits(step));
+            builder.add_inputs(self, dependencies, step);
+            let (assigned, limits) = (
+                self.describe_step(dependencies, verification, step),
+                dependencies.get_limits(step),
+            );
             if assigned.mode == ExecutionMode::First {
-                let state = &mut self.steps[step];
-                state.was_reassigned |= std::mem::replace(&mut state.is_report_due, true);
+                self.dispatcher.expect_report(step);
             }
             builder.assignment.add_step(assigned, operation, limits);
         }
         Some((node, builder.assignment))
     }
 
-    fn describe_step(&self, step: StepIndex) -> AssignedStep {
-        let (state, mode) = (&self.steps[step], self.choose_mode(step));
-        let Route { destinations, pushes_bytes, .. } = self.find_route(step);
+    fn describe_step(
+        &self,
+        dependencies: &Dependencies,
+        verification: &Verification,
+        step: StepIndex,
+    ) -> AssignedStep {
+        let (state, mode) =
+            (&dependencies.steps[step], self.choose_mode(dependencies, verification, step));
+        let Route { destinations, pushes_bytes, .. } = self.find_route(dependencies, step);
         let attempt = self.attempts.get(step);
-        let has_demands = self.graph.iterate_demands(step).next().is_some();
+        let has_demands = dependencies.graph.iterate_demands(step).next().is_some();
         AssignedStep {
             step,
             binding: self.dispatcher.get_placement(step).binding,
             rank: state.rank,
             operation: 0,
             limits: 0,
-            edges: self.graph.get_edges(step).into(),
-            computation: has_demands.then(|| self.hashes[step as usize]),
+            edges: smallvec::SmallVec::from_slice(dependencies.graph.get_edges(step)),
+            computation: has_demands.then(|| dependencies.hashes[step as usize]),
             destinations,
             pushes_bytes,
-            is_shared: self.topology.is_shared(ValueId::Step(step)),
-            is_output: state.is_output,
-            is_returned: self.context.is_described()
-                && !self.context.is_check
-                && state.is_output
+            is_shared: dependencies.topology.is_shared(ValueId::Step(step)),
+            is_output: state.is_output(),
+            is_returned: dependencies.context.is_described()
+                && !dependencies.context.is_check
+                && state.is_output()
                 && !state.is_settled()
-                && !self.is_beyond_budget(step),
-            is_transient: mode == ExecutionMode::First && self.is_transient(step),
-            is_movable: !self.checks.is_pending(step)
+                && (dependencies.context.budget.is_none() || state.is_paid()),
+            is_transient: mode == ExecutionMode::First
+                && self.is_transient(dependencies, verification, step),
+            is_movable: !verification.is_pending(step)
                 && attempt.is_none_or(|a| !a.is_immovable && !a.history.is_constrained()),
             requires_bytes: attempt.is_some_and(|attempt| attempt.requires_bytes),
             timeout_count: attempt.map_or(0, |attempt| attempt.timeout_count),
@@ -164,46 +188,56 @@ impl Progress {
 
     /// Whether a later job needs the step's value only if its consumer's procedure or a shared
     /// input changes. Any other input of the consumer may change, so its siblings are worth caching.
-    fn is_transient(&self, step: StepIndex) -> bool {
-        let [consumer] = self.topology.get_consumers(step) else { return false };
+    fn is_transient(
+        &self,
+        dependencies: &Dependencies,
+        verification: &Verification,
+        step: StepIndex,
+    ) -> bool {
+        let [consumer] = dependencies.topology.get_consumers(step) else { return false };
         let is_stable = |edge: &Edge| match ValueId::from_edge(*edge) {
             Some(ValueId::Step(input)) if input == step => edge.is_readable(),
-            Some(value) => self.topology.is_shared(value),
+            Some(value) => dependencies.topology.is_shared(value),
             None => false,
         };
-        !self.steps[step].is_output
-            && self.context.depth == 0
-            && !self.context.executes_twice
-            && !self.is_sampled(*consumer)
-            && matches!(self.graph.get_operation(*consumer), Operation::Apply(_))
-            && (self.graph.get_operation(step).get_selector().is_some()
-                || self.graph.get_edges(*consumer)[1..].iter().all(is_stable))
+        !dependencies.steps[step].is_output()
+            && dependencies.context.depth == 0
+            && !dependencies.context.executes_twice
+            && !verification.is_sampled(dependencies, *consumer)
+            && matches!(dependencies.graph.get_operation(*consumer), Operation::Apply(_))
+            && (dependencies.graph.get_operation(step).get_selector().is_some()
+                || dependencies.graph.get_edges(*consumer)[1..].iter().all(is_stable))
     }
 
-    fn find_route(&self, step: StepIndex) -> Route {
+    fn find_route(&self, dependencies: &Dependencies, step: StepIndex) -> Route {
         let mut route = Route { step, destinations: NodeList::new(), pushes_bytes: false };
-        if self.steps[step].find_available_value().is_some() {
+        if dependencies.steps[step].find_available_value().is_some() {
             return route;
         }
-        for consumer in self.topology.get_consumers(step) {
+        for consumer in dependencies.topology.get_consumers(step) {
             let Some(worker) = self.dispatcher.find_worker(*consumer) else { continue };
             if route.destinations.last() != Some(&worker) {
                 route.destinations.push(worker);
             }
             // Only an application reads bytes, and its procedure is its one certainly readable edge.
-            route.pushes_bytes |= self.graph.get_edges(*consumer)[0].is_readable();
+            route.pushes_bytes |= dependencies.graph.get_edges(*consumer)[0].is_readable();
         }
         route.destinations.sort_unstable();
         route.destinations.dedup();
         route
     }
 
-    fn choose_mode(&self, step: StepIndex) -> ExecutionMode {
-        match self.checks.find_purpose(step) {
-            _ if self.steps[step].is_lost() => ExecutionMode::Recompute,
+    fn choose_mode(
+        &self,
+        dependencies: &Dependencies,
+        verification: &Verification,
+        step: StepIndex,
+    ) -> ExecutionMode {
+        match verification.find_purpose(step) {
+            _ if dependencies.steps[step].is_lost() => ExecutionMode::Recompute,
             Some(purpose) => ExecutionMode::Check {
                 is_background: purpose == CheckPurpose::Sampled,
-                code: purpose.select_code(&self.hashes[step as usize]),
+                code: purpose.select_code(&dependencies.hashes[step as usize]),
             },
             None => ExecutionMode::First,
         }
@@ -225,20 +259,20 @@ impl AssignmentBuilder {
         EDGE_BYTES * edges.len() as u64 + if is_listed { 0 } else { operation.measure_encoding() }
     }
 
-    fn add_value(&mut self, progress: &Progress, id: ValueId) {
-        let Some(location) = progress.find_location(id) else { return };
-        if progress.topology.count_consumers(id) > 1 && !self.listed_values.insert(id) {
+    fn add_value(&mut self, placement: &Placement, dependencies: &Dependencies, id: ValueId) {
+        let Some(location) = placement.find_location(dependencies, id) else { return };
+        if dependencies.topology.count_consumers(id) > 1 && !self.listed_values.insert(id) {
             return;
         }
         let bytes = match id {
             ValueId::Object(index) if self.inlined_bytes < MAX_INLINED_BYTES => {
-                progress.objects.literals.get(&index).cloned()
+                placement.objects.literals.get(&index).cloned()
             }
             ValueId::Object(_) | ValueId::Step(_) => None,
         };
         self.inlined_bytes += bytes.as_ref().map_or(0, |bytes| bytes.len());
-        let (location, is_shared) = (location.clone(), progress.topology.is_shared(id));
-        let is_exclusive = progress.topology.count_consumers(id) == 1;
+        let (location, is_shared) = (location.clone(), dependencies.topology.is_shared(id));
+        let is_exclusive = dependencies.topology.count_consumers(id) == 1;
         let value = KnownValue {
             id,
             location,
@@ -251,13 +285,15 @@ impl AssignmentBuilder {
         self.assignment.values.push(value);
     }
 
-    fn add_inputs(&mut self, progress: &Progress, step: StepIndex) {
-        for edge in progress.graph.get_edges(step) {
+    fn add_inputs(&mut self, placement: &Placement, dependencies: &Dependencies, step: StepIndex) {
+        for edge in dependencies.graph.get_edges(step) {
             match ValueId::from_edge(*edge) {
-                Some(value) => self.add_value(progress, value),
+                Some(value) => self.add_value(placement, dependencies, value),
                 None => {
                     let target = edge.get_target();
-                    self.assignment.lazy_thunks.push((target, progress.hashes[target as usize]));
+                    self.assignment
+                        .lazy_thunks
+                        .push((target, dependencies.hashes[target as usize]));
                 }
             }
         }

@@ -1,23 +1,18 @@
 //! What earlier attempts at a step mean for its next assignment. Most steps have no entry here.
 
-use crate::{
-    Spending,
-    placement::{History, compute_retry_delay},
-};
+use crate::placement::{History, compute_retry_delay};
 use hashfold_model::{Hash, Map, NodeIndex, StepIndex};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 #[derive(Default)]
-pub(super) struct Attempt {
+pub(crate) struct Attempt {
     pub history: History,
     /// The nodes that could not compile a module of the step.
     pub compiler_failures: BTreeSet<NodeIndex>,
     /// How often the step could not fetch each object.
     pub miss_counts: Map<Hash, u8>,
     pub timeout_count: u8,
-    /// Of the last execution, if it lacked memory.
-    pub spending: Option<Box<Spending>>,
     /// It reads more on its first worker than its arguments show.
     pub is_immovable: bool,
     /// See [`crate::AssignedStep::requires_bytes`].
@@ -34,7 +29,7 @@ impl Attempt {
 }
 
 #[derive(Default)]
-pub(super) struct Attempts {
+pub(crate) struct Attempts {
     attempts: BTreeMap<StepIndex, Attempt>,
     retry_times: BTreeMap<StepIndex, Duration>,
 }
@@ -67,10 +62,6 @@ impl Attempts {
 
     pub fn requires_bytes(&self, step: StepIndex) -> bool {
         self.get(step).is_some_and(|attempt| attempt.requires_bytes)
-    }
-
-    pub fn take_spending(&mut self, step: StepIndex) -> Option<Spending> {
-        Some(*self.attempts.get_mut(&step)?.spending.take()?)
     }
 
     pub fn take_preferred_worker(&mut self, step: StepIndex) -> Option<NodeIndex> {

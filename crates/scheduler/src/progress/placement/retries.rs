@@ -1,8 +1,10 @@
 //! Records why workers return steps, and applies the decisions of [`place_step`].
 
-use super::Progress;
-use crate::placement::{History, Placement, place_step};
-use crate::{AbortReason, RetryReason, Spending, StepAbort, WaitReason};
+use super::Placement;
+use crate::placement::{Decision, History, place_step};
+use crate::progress::dependencies::Dependencies;
+use crate::progress::verification::Verification;
+use crate::{AbortReason, RetryReason, StepAbort, WaitReason};
 use hashfold_model::{Map, NodeIndex, Resources, StepIndex};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -11,7 +13,7 @@ const MAX_COMPILER_FAILURE_COUNT: usize = 3;
 /// A step that waits for a worker is placed again after this time.
 const PLACEMENT_INTERVAL: Duration = Duration::from_millis(500);
 
-impl Progress {
+impl Placement {
     /// `members` are the nodes that execute steps while they are up. Call it after `set_workers`.
     pub fn set_members(
         &mut self,
@@ -28,29 +30,29 @@ impl Progress {
         self.wait_reasons.values().next().copied()
     }
 
-    pub(super) fn handle_returned_step(
+    pub fn handle_returned_step(
         &mut self,
+        dependencies: &mut Dependencies,
+        verification: &Verification,
         node: NodeIndex,
         step: StepIndex,
         reason: RetryReason,
-        spending: Spending,
     ) {
         let (state, is_assignee) =
-            (&self.steps[step], self.dispatcher.find_worker(step) == Some(node));
-        let must_run = !state.is_settled() || state.is_lost() || self.checks.is_pending(step);
+            (&dependencies.steps[step], self.dispatcher.find_worker(step) == Some(node));
+        let must_run = !state.is_settled() || state.is_lost() || verification.is_pending(step);
         // A full worker refuses calls, which can take the step from it before its report arrives.
         if !(is_assignee || must_run && matches!(reason, RetryReason::DiskSpace { .. })) {
             return;
         }
         let attempt = self.attempts.open_attempt(step);
         attempt.history.record_failure(node, &reason, self.dispatcher.now);
-        attempt.spending = matches!(reason, RetryReason::Memory { .. }).then(|| spending.into());
         if let RetryReason::CompilerFailure(diagnostic) = reason {
             attempt.compiler_failures.insert(node);
             let max_count = MAX_COMPILER_FAILURE_COUNT.min(self.dispatcher.worker_count());
             if attempt.compiler_failures.len() >= max_count {
                 let reason = AbortReason::CompilerFailure;
-                return self.abort_step(step, StepAbort { reason, diagnostic });
+                return dependencies.abort_step(step, StepAbort { reason, diagnostic });
             }
         }
         if is_assignee {
@@ -61,8 +63,10 @@ impl Progress {
 
     /// Removes those of `steps` that must wait or are aborted. Returns the workers of those that the
     /// planner must not place.
-    pub(super) fn place_steps(
+    pub fn place_steps(
         &mut self,
+        dependencies: &mut Dependencies,
+        verification: &Verification,
         steps: &mut Vec<StepIndex>,
         has_ready_worker: bool,
     ) -> Map<StepIndex, NodeIndex> {
@@ -76,46 +80,51 @@ impl Progress {
         let default_placement = place_step(&History::default(), &[], &candidates, 0, now);
         steps.retain(|&step| {
             // The order is topological, so an abort has already blocked the step's consumers.
-            if self.steps[step].cause.is_some() {
+            if dependencies.steps[step].cause.is_some() {
                 return false;
             }
             let placement = self.attempts.get(step).map_or(default_placement, |attempt| {
                 // The recomputation of a lost value precedes its check.
-                let forbidden_nodes = if self.steps[step].is_lost() {
+                let forbidden_nodes = if dependencies.steps[step].is_lost() {
                     &[]
                 } else {
-                    self.checks.list_forbidden_nodes(step)
+                    verification.list_forbidden_nodes(step)
                 };
                 let turn =
                     (self.seed as usize).wrapping_add(self.plan_count as usize + nodes.len());
                 place_step(&attempt.history, forbidden_nodes, &candidates, turn, now)
             });
             match placement {
-                Placement::Plan => {}
-                Placement::Assign(node) => _ = nodes.insert(step, node),
-                Placement::Wait(WaitReason::Backoff { end_time }) => {
+                Decision::Plan => {}
+                Decision::Assign(node) => _ = nodes.insert(step, node),
+                Decision::Wait(WaitReason::Backoff { end_time }) => {
                     self.attempts.delay_step_until(step, end_time);
                 }
-                Placement::Wait(reason) if has_ready_worker => {
+                Decision::Wait(reason) if has_ready_worker => {
                     self.wait_reasons.insert(step, reason);
                     self.attempts.delay_step_until(step, now + PLACEMENT_INTERVAL);
                 }
                 // The whole run waits, so one entry stands for all its steps.
-                Placement::Wait(reason) => {
+                Decision::Wait(reason) => {
                     self.needs_replanning = true;
                     if self.wait_reasons.is_empty() {
                         self.wait_reasons.insert(step, reason);
                     }
                 }
-                Placement::Unsatisfiable(reason) => {
-                    if let Some(spending) = self.attempts.take_spending(step) {
-                        self.add_spending(step, spending);
-                    }
-                    self.abort_step(step, reason);
+                Decision::Unsatisfiable(reason) => {
+                    dependencies.abort_step(step, reason);
                 }
             }
-            matches!(placement, Placement::Plan | Placement::Assign(_))
+            matches!(placement, Decision::Plan | Decision::Assign(_))
         });
         nodes
+    }
+
+    pub fn handle_timeout(&mut self, node: NodeIndex, step: StepIndex) {
+        let attempt = self.attempts.open_attempt(step);
+        attempt.timeout_count = attempt.timeout_count.saturating_add(1);
+        attempt.history.avoid_node(node);
+        self.dispatcher.unassign_step(step, Some(node));
+        self.needs_replanning = true;
     }
 }

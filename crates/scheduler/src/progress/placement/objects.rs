@@ -4,9 +4,10 @@
 //! steps far from the restored objects, and each worker that was assigned a lost object would ask
 //! every node for it.
 
-use super::Progress;
+use super::Placement;
+use crate::progress::dependencies::Dependencies;
 use bytes::Bytes;
-use hashfold_model::{Hash, Location, Map, NodeIndex};
+use hashfold_model::{Edge, Graph, Hash, Location, Map, NodeIndex, Selector, StepIndex};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -22,7 +23,7 @@ enum Restoration {
 }
 
 #[derive(Default)]
-pub(super) struct StoredObjects {
+pub(crate) struct StoredObjects {
     /// `None` until the object is located, and again after it is found missing.
     pub locations: Vec<Option<Location>>,
     pub literals: Map<u32, Bytes>,
@@ -84,7 +85,7 @@ impl StoredObjects {
     }
 }
 
-impl Progress {
+impl Placement {
     pub fn set_object(&mut self, index: u32, location: Location) {
         self.objects.locations[index as usize] = Some(location);
         self.needs_replanning |= self.objects.unlocated.remove(&index);
@@ -102,10 +103,10 @@ impl Progress {
 
     /// The hash that an enclosing run must restore for the first of `unlocated_objects`. If that is
     /// a tree, it may be intact while the returned entry is lost.
-    pub fn find_missing_input(&self) -> Option<Hash> {
+    pub fn find_missing_input(&self, dependencies: &Dependencies) -> Option<Hash> {
         let index = self.objects.unlocated.first()?;
         let cause = self.objects.miss_causes.get(index);
-        Some(*cause.unwrap_or(&self.graph.objects()[*index as usize]))
+        Some(*cause.unwrap_or(&dependencies.graph.objects()[*index as usize]))
     }
 
     /// The hashes that workers could not fetch. Some are intermediates, which are recomputed.
@@ -115,10 +116,14 @@ impl Progress {
 
     /// Forgets the locations of the stored objects that only unreachable nodes hold. If steps need
     /// any, nothing is assigned until one attempt to locate them has ended.
-    pub fn discard_unreachable_objects(&mut self, is_reachable: impl Fn(NodeIndex) -> bool) {
+    pub fn discard_unreachable_objects(
+        &mut self,
+        dependencies: &Dependencies,
+        is_reachable: impl Fn(NodeIndex) -> bool,
+    ) {
         // The objects of a nested run are its parent's values, which it cannot locate.
         self.needs_replanning |=
-            self.context.depth == 0 && self.objects.discard_unreachable(is_reachable);
+            dependencies.context.depth == 0 && self.objects.discard_unreachable(is_reachable);
     }
 
     /// An attempt to locate or restore `unlocated_objects` has started.
@@ -130,5 +135,23 @@ impl Progress {
     pub fn finish_locating(&mut self) {
         self.needs_replanning |=
             self.objects.advance_restoration(Restoration::Running, Restoration::None);
+    }
+
+    /// The demanded selections of a path from a located object. `graph` is the run's graph.
+    pub fn list_stored_selections<'a>(
+        &self,
+        dependencies: &Dependencies,
+        graph: &'a Graph,
+    ) -> Vec<(StepIndex, &'a str, &Location)> {
+        let describe = |step: &StepIndex| match (
+            graph.get_operation(*step).get_selector(),
+            graph.get_edges(*step),
+        ) {
+            (Some(Selector::Path(path)), [Edge::Reference(index)]) => {
+                Some((*step, path, self.objects.locations[*index as usize].as_ref()?))
+            }
+            _ => None,
+        };
+        dependencies.topology.order().iter().filter_map(describe).collect()
     }
 }

@@ -1,11 +1,13 @@
 //! Decides which steps must run, and reassigns them when workers or values are lost.
 
-use super::steps::Availability;
 use super::survey::SurveyedRun;
-use super::{Lender, Progress, ValueRequests};
+use super::{Lender, Placement, ValueRequests};
+use crate::PlanningState;
 use crate::planner::{Plan, Planner};
+use crate::progress::dependencies::{Availability, Dependencies, Role};
+use crate::progress::verification::Verification;
 use crate::{ValueId, WorkerCapacity};
-use hashfold_model::{NodeIndex, Outcome, Set, StepIndex};
+use hashfold_model::{Location, NodeIndex, Outcome, Set, StepIndex};
 
 /// What the run needs of a step. Each includes the previous ones.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -28,7 +30,7 @@ struct RemainingWork {
     unsurveyed_steps: Vec<StepIndex>,
 }
 
-impl Progress {
+impl Placement {
     /// `capacities` lists the nodes that can execute, sorted by node. Returns whether it changed.
     pub fn set_workers(&mut self, capacities: Vec<WorkerCapacity>) -> bool {
         let is_changed = self.dispatcher.set_workers(capacities);
@@ -38,19 +40,24 @@ impl Progress {
 
     /// Lets the next plan look for the intermediates that unreachable nodes kept live, without first
     /// waiting for each of their consumers to fail. An output may be durable, so it is left alone.
-    pub fn discard_unreachable_values(&mut self, is_reachable: impl Fn(NodeIndex) -> bool) {
+    pub fn discard_unreachable_values(
+        &mut self,
+        dependencies: &mut Dependencies,
+        is_reachable: impl Fn(NodeIndex) -> bool,
+    ) {
         self.survey.retain_loans(|_, lender| is_reachable(lender.node));
-        let is_nested = self.context.depth > 0;
+        let is_nested = dependencies.context.depth > 0;
         let has_lost_worker = self.dispatcher.iterate_totals().any(|(node, _)| !is_reachable(node));
-        for step in self.topology.order() {
+        for step in dependencies.topology.order() {
             // The worker that handed a consumer over may have been the one to keep the value live.
             let has_moved = |consumer: &StepIndex| self.dispatcher.is_handed_over(*consumer);
-            let state = &mut self.steps[*step];
+            let state = &mut dependencies.steps[*step];
             if let Some(holder) = state.find_value().and_then(|value| value.holders.first())
                 && state.availability == Availability::Assumed
-                && (is_nested || !state.is_output)
+                && (is_nested || !state.is_output())
                 && (!is_reachable(*holder)
-                    || has_lost_worker && self.topology.get_consumers(*step).iter().any(has_moved))
+                    || has_lost_worker
+                        && dependencies.topology.get_consumers(*step).iter().any(has_moved))
             {
                 state.availability = Availability::Doubtful;
                 self.needs_replanning = true;
@@ -79,11 +86,12 @@ impl Progress {
     }
 
     /// Ends the loans of the values that no assigned step reads. Call it periodically.
-    pub fn release_dead_values(&mut self) {
+    pub fn release_dead_values(&mut self, dependencies: &Dependencies) {
         if !self.survey.is_running() && !self.needs_replanning() && !self.is_backing_off() {
             let is_assigned = |step: &StepIndex| self.dispatcher.find_worker(*step).is_some();
-            self.survey
-                .retain_loans(|step, _| self.topology.get_consumers(step).iter().any(is_assigned));
+            self.survey.retain_loans(|step, _| {
+                dependencies.topology.get_consumers(step).iter().any(is_assigned)
+            });
         }
     }
 
@@ -95,8 +103,12 @@ impl Progress {
     }
 
     /// The steps that `node` has and has not reported.
-    pub fn iterate_assigned_steps(&self, node: NodeIndex) -> impl Iterator<Item = StepIndex> + '_ {
-        let steps = self.topology.order().iter().copied();
+    pub fn iterate_assigned_steps(
+        &self,
+        dependencies: &Dependencies,
+        node: NodeIndex,
+    ) -> impl Iterator<Item = StepIndex> {
+        let steps = dependencies.topology.order().iter().copied();
         steps.filter(move |step| self.dispatcher.find_worker(*step) == Some(node))
     }
 
@@ -113,18 +125,20 @@ impl Progress {
 
     /// Assigns every step that must run and has no worker, unless a survey or a restoration must end
     /// first. It takes time linear in the graph.
-    pub fn update_plan(&mut self) {
+    pub fn update_plan(&mut self, dependencies: &mut Dependencies, verification: &Verification) {
         if self.survey.is_running() || self.is_backing_off() {
             return;
         }
         let workers = self.dispatcher.worker_set.list_ready_workers(self.dispatcher.now);
         let RemainingWork { unassigned_steps: mut steps, unsurveyed_steps } =
-            self.find_remaining_work();
+            self.find_remaining_work(dependencies, verification);
         self.dispatcher.has_returned_steps = false;
         self.needs_replanning = false;
-        let fixed_nodes = self.place_steps(&mut steps, !workers.is_empty());
+        let fixed_nodes =
+            self.place_steps(dependencies, verification, &mut steps, !workers.is_empty());
         let is_restoring = self.objects.update_restoration();
-        let Self { graph, topology, steps: table, dispatcher, .. } = self;
+        let (Dependencies { graph, topology, steps: table, .. }, dispatcher) =
+            (&*dependencies, &self.dispatcher);
         let used_workers = if self.plan_count > 0 { &workers[..] } else { &[] };
         let run = SurveyedRun { graph, topology, steps: table, dispatcher, workers: used_workers };
         if is_restoring || workers.is_empty() || self.survey.start_round(unsurveyed_steps, &run) {
@@ -135,24 +149,24 @@ impl Progress {
             return;
         }
         let planner = Planner {
-            graph: &self.graph,
-            topology: &self.topology,
-            state: &*self,
+            graph: &dependencies.graph,
+            topology: &dependencies.topology,
+            state: &PlannedRun { placement: self, dependencies },
             workers: &workers,
-            first_node: self.local_node,
+            first_node: dependencies.local_node,
             policy: self.policy,
         };
         let Plan { nodes, ranks } = planner.plan_steps(&steps);
         let is_replanned = self.plan_count > 0;
         self.plan_count += 1;
         if is_replanned {
-            self.reroute_producers(&steps);
+            self.reroute_producers(dependencies, &steps);
         }
         let mut choices: Vec<(u32, StepIndex, NodeIndex)> = Vec::with_capacity(steps.len());
         for ((step, node), rank) in steps.into_iter().zip(nodes).zip(ranks) {
             // A later plan ranks only its own steps. One that had no rank is needed now, and has 0.
             if !is_replanned {
-                self.steps[step].rank = rank;
+                dependencies.steps[step].rank = rank;
             }
             let node = fixed_nodes.get(&step).copied().unwrap_or(node);
             // The worker that missed an input has kept the step.
@@ -162,7 +176,7 @@ impl Progress {
             {
                 self.dispatcher.open_outbox(earlier_node).revoked.push(step);
             }
-            choices.push((self.steps[step].rank, step, node));
+            choices.push((dependencies.steps[step].rank, step, node));
         }
         choices.sort_by_key(|(rank, ..)| *rank);
         for (_, step, node) in choices {
@@ -171,9 +185,9 @@ impl Progress {
     }
 
     /// Tells the workers that will produce the inputs of `steps` where those are going.
-    fn reroute_producers(&mut self, steps: &[StepIndex]) {
+    fn reroute_producers(&mut self, dependencies: &Dependencies, steps: &[StepIndex]) {
         let mut rerouted = Set::default();
-        for input in steps.iter().flat_map(|step| self.graph.iterate_demands(*step)) {
+        for input in steps.iter().flat_map(|step| dependencies.graph.iterate_demands(*step)) {
             if let Some(node) = self.dispatcher.find_worker(input)
                 && rerouted.insert(input)
             {
@@ -184,10 +198,16 @@ impl Progress {
 
     /// Marks the value of `step` lost or borrowed, as the survey found it. Returns false if the survey
     /// must ask for it.
-    fn apply_survey(&mut self, step: StepIndex, demand: Demand) -> bool {
-        let state = &mut self.steps[step];
+    fn apply_survey(
+        &mut self,
+        dependencies: &mut Dependencies,
+        step: StepIndex,
+        demand: Demand,
+    ) -> bool {
+        let state = &mut dependencies.steps[step];
         let Some(value) = state.find_available_value() else { return true };
-        let is_durable = state.is_persisted && self.context.depth == 0 || value.holders.is_empty();
+        let is_durable =
+            state.is_persisted() && dependencies.context.depth == 0 || value.holders.is_empty();
         let is_due = match state.availability {
             Availability::Doubtful => demand >= Demand::Bytes,
             _ => demand >= Demand::Loan && !is_durable,
@@ -204,7 +224,7 @@ impl Progress {
             }
             // Its readers have finished, and their records were waiting for the lost node.
             None if demand == Demand::Bytes
-                && !state.is_output
+                && !state.is_output()
                 && !self.survey.is_awaited(step) => {}
             None => state.availability = Availability::Lost,
         }
@@ -212,10 +232,14 @@ impl Progress {
     }
 
     /// What a step that must run needs of its inputs.
-    fn choose_input_demand(&self, step: StepIndex) -> Demand {
+    fn choose_input_demand(&self, dependencies: &Dependencies, step: StepIndex) -> Demand {
         // The inputs of a new job are memo hits, whose readers may hit too.
-        let is_new = self.plan_count == 0 && !self.context.is_check && !self.context.is_resumed;
-        if is_new && self.steps[step].is_pending() || self.dispatcher.find_worker(step).is_some() {
+        let is_new = self.plan_count == 0
+            && !dependencies.context.is_check
+            && !dependencies.context.is_resumed;
+        if is_new && dependencies.steps[step].is_pending()
+            || self.dispatcher.find_worker(step).is_some()
+        {
             Demand::Bytes
         } else if self.attempts.is_delayed(step) {
             // Nothing would keep them live.
@@ -228,37 +252,46 @@ impl Progress {
     }
 
     /// Walks from the outputs to the steps whose outcomes or bytes they still need.
-    fn find_remaining_work(&mut self) -> RemainingWork {
-        let mut demands = vec![Demand::None; self.steps.len()];
+    fn find_remaining_work(
+        &mut self,
+        dependencies: &mut Dependencies,
+        verification: &Verification,
+    ) -> RemainingWork {
+        let mut demands = vec![Demand::None; dependencies.steps.len()];
         let (mut work, mut impossible) = (RemainingWork::default(), Vec::new());
         self.objects.unlocated.clear();
-        self.checks.blocked_steps.clear();
-        self.logged_inputs.iter().for_each(|step| demands[*step as usize] = Demand::Outcome);
-        let evaluates_all_demands = self.evaluates_all_demands();
-        for step in self.topology.clone().order().iter().rev().copied() {
-            let is_blocked_check = self.is_check_blocked(step);
-            self.checks.blocked_steps.extend(is_blocked_check.then_some(step));
-            let is_checked = self.checks.is_pending(step) && !is_blocked_check;
-            let state = &self.steps[step];
-            let own_demand = match state.is_output {
-                true if !state.is_persisted => Demand::Bytes,
+        self.blocked_checks.clear();
+        dependencies
+            .logged_inputs
+            .iter()
+            .for_each(|step| demands[*step as usize] = Demand::Outcome);
+        let evaluates_all_demands = dependencies.evaluates_all_demands();
+        for step in dependencies.topology.clone().order().iter().rev().copied() {
+            let is_blocked_check = self.is_check_blocked(verification, step);
+            self.blocked_checks.extend(is_blocked_check.then_some(step));
+            let is_checked = verification.is_pending(step) && !is_blocked_check;
+            let state = &dependencies.steps[step];
+            let own_demand = match state.role {
+                Role::Output if !state.is_persisted() => Demand::Bytes,
                 // Its worker made it durable, but it is not returned until its ancestors settle.
-                true if !state.is_settled() => Demand::Outcome,
-                false if evaluates_all_demands && !state.is_settled() => Demand::Outcome,
-                _ => Demand::None,
+                Role::Output if !state.is_settled() => Demand::Outcome,
+                Role::Intermediate if evaluates_all_demands && !state.is_settled() => {
+                    Demand::Outcome
+                }
+                Role::Output | Role::Intermediate => Demand::None,
             };
             let demand = own_demand.max(demands[step as usize]);
             // A published output stays valid after an abort of an ancestor, but cannot be recomputed.
             if state.cause.is_some() || demand == Demand::None && !is_checked {
                 continue;
             }
-            if !self.apply_survey(step, demand) {
+            if !self.apply_survey(dependencies, step, demand) {
                 work.unsurveyed_steps.push(step);
             }
-            if self.steps[step].is_unconfirmed {
-                self.queue_computation_record(step);
+            if dependencies.steps[step].record.is_unconfirmed() {
+                dependencies.queue_computation_record(step);
             }
-            let state = &self.steps[step];
+            let state = &dependencies.steps[step];
             if state.is_lost() && demand == Demand::Closure {
                 self.attempts.open_attempt(step).requires_bytes = true;
             }
@@ -267,14 +300,17 @@ impl Progress {
             if !must_run && state.is_settled() {
                 continue;
             }
-            let input_demand =
-                if must_run { self.choose_input_demand(step) } else { Demand::Outcome };
+            let input_demand = if must_run {
+                self.choose_input_demand(dependencies, step)
+            } else {
+                Demand::Outcome
+            };
             let mut is_blocked = false;
-            for edge in self.graph.get_edges(step) {
+            for edge in dependencies.graph.get_edges(step) {
                 match ValueId::from_edge(*edge) {
                     Some(ValueId::Step(input)) => {
                         demands[input as usize] = demands[input as usize].max(input_demand);
-                        let input_state = &self.steps[input];
+                        let input_state = &dependencies.steps[input];
                         let failed_input = input_state.find_settled_failure().map(|_| input);
                         impossible.extend(input_state.cause.or(failed_input).map(|c| (step, c)));
                     }
@@ -294,11 +330,32 @@ impl Progress {
         }
         // These had a settled outcome when their input failed, and were found lost only later.
         for (step, cause) in impossible {
-            self.block_step(step, cause);
-            self.block_consumers(step, cause);
+            dependencies.block_step(step, cause);
+            dependencies.block_consumers(step, cause);
         }
-        work.unassigned_steps.retain(|step| self.steps[*step].cause.is_none());
+        work.unassigned_steps.retain(|step| dependencies.steps[*step].cause.is_none());
         work.unassigned_steps.reverse();
         work
+    }
+}
+
+struct PlannedRun<'a> {
+    placement: &'a Placement,
+    dependencies: &'a Dependencies,
+}
+
+impl PlanningState for PlannedRun<'_> {
+    #[inline]
+    fn find_location(&self, value: ValueId) -> Option<&Location> {
+        self.placement.find_location(self.dependencies, value)
+    }
+
+    fn find_producer(&self, step: StepIndex) -> Option<NodeIndex> {
+        self.placement.dispatcher.find_worker(step)
+    }
+
+    #[inline]
+    fn list_excluded_nodes(&self, step: StepIndex) -> &[NodeIndex] {
+        self.placement.attempts.list_excluded_nodes(step)
     }
 }

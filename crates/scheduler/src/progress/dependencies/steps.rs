@@ -1,6 +1,6 @@
 //! What a run knows of each step, and the transitions between a step's phases.
 
-use super::StepError;
+use super::{Availability, Durability, Precedent, Provenance, RecordState, Role, StepError};
 use hashfold_model::{
     DiagnosticBudget, Failure, Graph, Location, Map, NodeIndex, NodeList, Outcome, StepIndex,
     Witness,
@@ -26,20 +26,8 @@ enum Phase {
     Settled(Answer),
 }
 
-/// What is known about the bytes of a step's value.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) enum Availability {
-    /// The consumers that were assigned with the step keep the value live.
-    #[default]
-    Assumed,
-    /// The node that kept the value live is unreachable, or a worker could not fetch it.
-    Doubtful,
-    /// The step must execute again before its value is read.
-    Lost,
-}
-
 #[derive(Clone, Debug, Default)]
-pub(super) struct StepState {
+pub(crate) struct StepState {
     phase: Phase,
     pub availability: Availability,
     pub key_prefix: u64,
@@ -51,27 +39,30 @@ pub(super) struct StepState {
     pub cause: Option<StepIndex>,
     /// The demands that have not settled on a value.
     pub unsettled_input_count: u32,
-    pub is_output: bool,
-    pub is_published: bool,
-    pub is_persisted: bool,
-    /// The outcome comes from an execution of this run, and not from the memo table.
-    pub was_executed: bool,
-    /// The tenant has paid for it, or for a step that demands it.
-    pub is_paid: bool,
-    pub has_origin: bool,
-    /// A worker has received the step for its first execution, and no outcome was reported since.
-    pub is_report_due: bool,
-    /// The step was sent to a worker again while a report was due.
-    pub was_reassigned: bool,
-    /// It, or a step that demands it, had an outcome in an earlier run.
-    pub has_lifted_limits: bool,
-    /// The outcome came from one replica, whose record may never have been acknowledged.
-    pub is_unconfirmed: bool,
-    /// This run executed the step, or a run that stopped before it could sample it may have.
-    pub is_sampling_candidate: bool,
+    pub role: Role,
+    pub provenance: Provenance,
+    pub precedent: Precedent,
+    pub record: RecordState,
+    pub durability: Durability,
 }
 
 impl StepState {
+    pub fn is_output(&self) -> bool {
+        self.role == Role::Output
+    }
+
+    pub fn is_published(&self) -> bool {
+        self.provenance == Provenance::Published
+    }
+
+    pub fn is_paid(&self) -> bool {
+        self.precedent == Precedent::Paid
+    }
+
+    pub fn is_persisted(&self) -> bool {
+        self.durability == Durability::Durable
+    }
+
     fn find_answer(&self) -> Option<&Answer> {
         match &self.phase {
             Phase::Pending => None,
@@ -151,14 +142,13 @@ impl StepState {
     /// If the step has settled.
     pub fn discard_outcome(&mut self) {
         assert!(!self.is_settled(), "a settled outcome must not be discarded");
-        (self.phase, self.availability) = Default::default();
-        self.is_persisted = false;
+        (self.phase, self.availability, self.durability) = Default::default();
     }
 }
 
 const CHUNK_LENGTH: usize = 1 << 15;
 
-pub(super) struct StepTable {
+pub(crate) struct StepTable {
     /// Of `CHUNK_LENGTH` states. The allocator would take one huge block from the kernel, whose new
     /// pages cost more than filling those of an earlier job.
     chunks: Vec<Vec<StepState>>,
@@ -191,7 +181,7 @@ impl StepTable {
             diagnostics: Map::default(),
             diagnostic_budget: DiagnosticBudget::default(),
         };
-        outputs.iter().for_each(|output| table[*output].is_output = true);
+        outputs.iter().for_each(|output| table[*output].role = Role::Output);
         table
     }
 
@@ -270,5 +260,17 @@ impl IndexMut<StepIndex> for StepTable {
     #[inline]
     fn index_mut(&mut self, step: StepIndex) -> &mut StepState {
         &mut self.chunks[step as usize / CHUNK_LENGTH][step as usize % CHUNK_LENGTH]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::dispatch::StepAssignment;
+
+    #[test]
+    fn state_of_each_step_stays_small() {
+        let size_bytes = size_of::<StepState>() + size_of::<StepAssignment>();
+        assert!(size_bytes <= 168, "{size_bytes}");
     }
 }

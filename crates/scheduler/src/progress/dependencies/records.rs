@@ -1,6 +1,6 @@
 //! Queues the records that the coordinator writes under computation hashes.
 
-use super::Progress;
+use super::{Dependencies, RecordState};
 use crate::RunContext;
 use hashfold_model::{
     Cost, Evidence, Hash, LatestProducer, Location, Origin, Outcome, StepIndex, StepRecord, Witness,
@@ -52,16 +52,16 @@ impl ComputationRecord {
     }
 }
 
-impl Progress {
-    pub(super) fn queue_computation_record(&mut self, step: StepIndex) {
+impl Dependencies {
+    pub fn queue_computation_record(&mut self, step: StepIndex) {
         let state = &mut self.steps[step];
-        let is_repeated = state.is_unconfirmed && state.is_paid && state.has_origin;
-        let is_new = !state.is_unconfirmed;
-        (state.has_origin, state.is_unconfirmed) = (true, false);
+        let is_repeated = state.record == RecordState::Unconfirmed && state.is_paid();
+        let is_new = !state.record.is_unconfirmed();
+        state.record = RecordState::Complete;
         let state = &self.steps[step];
         let evidence = state.get_outcome().zip(state.executor).into_iter();
         let record = ComputationRecord {
-            has_markers: is_new && !state.is_paid,
+            has_markers: is_new && !state.is_paid(),
             key: self.hashes[step as usize],
             evidence: evidence.map(|(outcome, node)| Evidence { outcome, node }).collect(),
             witness: state.witness,
@@ -75,18 +75,13 @@ impl Progress {
 
     /// Repeats the record of a hit without demands, with its cost. One replica may have had the only
     /// copy, and an awaiting step or a consumer must not outlive the price of what it used (I7).
-    pub(super) fn confirm_cost(&mut self, step: StepIndex, cost: &Cost) {
+    pub fn confirm_cost(&mut self, step: StepIndex, cost: &Cost) {
         self.queue_computation_record(step);
         self.new_records.last_mut().expect("a record was queued").cost = Some(cost.clone().into());
     }
 
-    pub(super) fn record_disagreement(
-        &mut self,
-        step: StepIndex,
-        key_prefix: u64,
-        location: &Location,
-    ) {
-        if self.compute_resolved_key(step).map(|key| key.get_prefix()) == Some(key_prefix)
+    pub fn record_disagreement(&mut self, step: StepIndex, key_prefix: u64, location: &Location) {
+        if self.has_key_prefix(step, key_prefix)
             && let Some(node) = location.holders.first()
         {
             let evidence = Evidence { outcome: Outcome::Value(location.handle), node: *node };
@@ -95,7 +90,7 @@ impl Progress {
     }
 
     /// Records both outcomes if `other` differs from the settled one, which raises a fault (I6).
-    pub(super) fn record_disagreement_of_outcome(&mut self, step: StepIndex, other: Evidence) {
+    pub fn record_disagreement_of_outcome(&mut self, step: StepIndex, other: Evidence) {
         let state = &self.steps[step];
         let Some(outcome) = state.get_outcome().filter(|known| *known != other.outcome) else {
             return;
@@ -115,7 +110,8 @@ impl Progress {
     /// Queues records that let the tenant find the steps that this run did not execute.
     pub fn queue_remaining_origins(&mut self) {
         for (state, hash) in self.steps.iter_mut().zip(self.hashes.iter()) {
-            if !std::mem::replace(&mut state.has_origin, true) {
+            if !state.record.has_origin() {
+                state.record.add_origin();
                 let (key, is_settled) = (*hash, state.is_settled());
                 self.new_records.push(ComputationRecord { key, is_settled, ..Default::default() });
             }

@@ -4,8 +4,8 @@
 //! *borrows* each value that a replanned step reads, and the step of one that no node lends is
 //! planned too. Ancestors are requested in advance, or each level of the graph would take a round trip.
 
-use super::steps::StepTable;
 use crate::dispatch::Dispatcher;
+use crate::progress::dependencies::StepTable;
 use crate::{Topology, WorkerCapacity};
 use hashfold_model::{Graph, Handle, Location, Map, NodeIndex, Set, StepIndex};
 use std::collections::BTreeMap;
@@ -31,7 +31,7 @@ pub struct Lender {
 }
 
 /// What a survey reads of its run.
-pub(super) struct SurveyedRun<'a> {
+pub(crate) struct SurveyedRun<'a> {
     pub graph: &'a Graph,
     pub topology: &'a Topology,
     pub steps: &'a StepTable,
@@ -64,7 +64,7 @@ impl SurveyedRun<'_> {
 }
 
 #[derive(Default)]
-pub(super) struct Survey {
+pub(crate) struct Survey {
     lenders: Map<StepIndex, Lender>,
     /// The values that were requested for the next plan.
     requested_steps: Set<StepIndex>,

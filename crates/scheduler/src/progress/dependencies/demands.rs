@@ -4,40 +4,34 @@
 //! awaiting procedure can handle the failure, so its job may succeed. Neither its price nor its
 //! outcome may then depend on which demand ended first.
 
-use super::{Progress, StepError};
+use super::{Dependencies, StepError};
 use hashfold_model::StepIndex;
 
 /// Each aborted step may have used all its fuel without a charge, so one more ends the run. Whether
 /// a run has that many does not depend on the order of its steps.
 const MAX_OVERRIDABLE_ABORT_COUNT: usize = 2;
 
-impl Progress {
+impl Dependencies {
     /// A run without limits repeats a step that has an outcome, and its other demands may never end.
-    pub(super) fn evaluates_all_demands(&self) -> bool {
+    pub fn evaluates_all_demands(&self) -> bool {
         let is_bounded = |step: &StepIndex| !self.graph.get_limits(*step).is_unbounded();
         self.context.depth > 0
             && !self.context.is_check
             && !self.steps.errors.is_empty()
-            && self.outputs().first().is_some_and(is_bounded)
+            && self.outputs.steps().first().is_some_and(is_bounded)
     }
 
     /// The log of a step that exceeded a limit may show its inputs, whose reports may come later.
     /// A job with a budget waits for those, to learn whether it pays for them.
-    pub(super) fn await_logged_inputs(&mut self, step: StepIndex) {
+    pub fn await_logged_inputs(&mut self, step: StepIndex) {
         if self.context.depth == 0 && self.context.budget.is_some() {
             let inputs = self.graph.iterate_demands(step);
             self.logged_inputs.extend(inputs.filter(|input| !self.steps[*input].is_closed()));
         }
     }
 
-    /// Whether the step may have read a value that the job has stopped without paying for.
-    pub fn has_withheld_input(&self, step: StepIndex) -> bool {
-        self.ledger.exceeds_budget()
-            && self.graph.iterate_demands(step).any(|input| self.is_beyond_budget(input))
-    }
-
     /// Whether a demanded step that the run must evaluate has neither an outcome nor an error.
-    pub(super) fn has_open_demand(&mut self) -> bool {
+    pub fn has_open_demand(&mut self) -> bool {
         self.logged_inputs.retain(|step| !self.steps[*step].is_closed());
         if !self.evaluates_all_demands() {
             return !self.logged_inputs.is_empty();
@@ -66,7 +60,7 @@ impl Progress {
             self.evaluates_all_demands() && self.count_aborts() <= MAX_OVERRIDABLE_ABORT_COUNT;
         self.steps.errors.iter().find_map(|(step, error)| match error {
             StepError::Failure { .. } => None,
-            StepError::Aborted(_) if is_overridable && !self.steps[*step].is_output => None,
+            StepError::Aborted(_) if is_overridable && !self.steps[*step].is_output() => None,
             _ => Some(error),
         })
     }

@@ -1,0 +1,365 @@
+//! The methods of [`Progress`] that one part implements and documents.
+
+use super::Progress;
+use super::dependencies::{ComputationRecord, Inheritance, StepError, StepResolution};
+use super::placement::{Lender, ValueRequests};
+use crate::{Assignment, Ledger, Refusal, Spending, WaitReason, WorkerCapacity, WorkerStatus};
+use bytes::Bytes;
+use hashfold_model::{
+    Edge, Graph, Hash, Limits, Location, Map, NodeIndex, Outcome, Resources, Set, StepIndex,
+    Witness,
+};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+/// See `Dependencies`.
+impl Progress {
+    pub fn has_partial_cost(&self) -> bool {
+        self.dependencies.has_partial_cost()
+    }
+
+    pub fn find_final_abort(&self) -> Option<&StepError> {
+        self.dependencies.find_final_abort()
+    }
+
+    pub fn apply_faults(&mut self, is_faulted: impl Fn(&Hash) -> bool) {
+        self.dependencies.apply_faults(is_faulted);
+        self.dispatch_events();
+    }
+
+    pub fn apply_publication(&mut self, step: StepIndex, outcome: Outcome) {
+        self.dependencies.apply_publication(step, outcome);
+        self.dispatch_events();
+    }
+
+    pub fn apply_selection(&mut self, step: StepIndex, location: Location) {
+        self.dependencies.apply_selection(step, location);
+        self.dispatch_events();
+    }
+
+    pub fn apply_known_origin(&mut self, step: StepIndex) {
+        self.dependencies.apply_known_origin(step);
+    }
+
+    pub fn get_limits(&self, step: StepIndex) -> Limits {
+        self.dependencies.get_limits(step)
+    }
+
+    pub fn lift_limits(&mut self, step: StepIndex) {
+        self.dependencies.lift_limits(step);
+    }
+
+    pub fn apply_payment(&mut self, step: StepIndex) {
+        self.dependencies.apply_payment(step);
+    }
+
+    pub fn inherit_durability(&mut self, inheritance: &Inheritance) {
+        self.dependencies.inherit_durability(inheritance);
+    }
+
+    pub fn get_resolution(&self, step: StepIndex) -> StepResolution<'_> {
+        self.dependencies.get_resolution(step)
+    }
+
+    pub fn find_value(&self, step: StepIndex) -> Option<&Location> {
+        self.dependencies.find_value(step)
+    }
+
+    pub fn get_diagnostic(&self, step: StepIndex) -> &str {
+        self.dependencies.get_diagnostic(step)
+    }
+
+    pub fn is_published(&self, step: StepIndex) -> bool {
+        self.dependencies.is_published(step)
+    }
+
+    pub fn list_faulted_steps(&self) -> Vec<StepIndex> {
+        self.dependencies.list_faulted_steps()
+    }
+
+    pub fn find_abort(&self) -> Option<&StepError> {
+        self.dependencies.find_abort()
+    }
+
+    pub fn find_hash(&self, edge: Edge) -> Option<Hash> {
+        self.dependencies.find_hash(edge)
+    }
+
+    pub fn compute_resolved_key(&mut self, step: StepIndex) -> Option<Hash> {
+        self.dependencies.compute_resolved_key(step)
+    }
+
+    pub fn get_key_prefix(&self, step: StepIndex) -> u64 {
+        self.dependencies.get_key_prefix(step)
+    }
+
+    pub fn take_records(&mut self) -> Vec<ComputationRecord> {
+        self.dependencies.take_records()
+    }
+
+    pub fn queue_remaining_origins(&mut self) {
+        self.dependencies.queue_remaining_origins();
+    }
+}
+
+/// See `Verification`.
+impl Progress {
+    pub fn list_pending_checks(&self) -> Vec<StepIndex> {
+        self.verification.list_pending_checks()
+    }
+
+    pub fn apply_checked_outcomes(&mut self, outcomes: &Map<Hash, Outcome>) {
+        self.verification.apply_checked_outcomes(&self.dependencies, outcomes);
+    }
+
+    pub fn iterate_checked_outcomes(&self) -> impl Iterator<Item = (Hash, Outcome)> {
+        self.verification.iterate_checked_outcomes(&self.dependencies)
+    }
+
+    pub fn find_check_outcome(&self, step: StepIndex) -> Option<(Witness, Outcome)> {
+        self.verification.find_check_outcome(step)
+    }
+
+    pub fn set_single_node(&mut self, is_single_node: bool) {
+        self.verification.set_single_node(is_single_node);
+    }
+
+    pub fn set_check_rate(&mut self, rate: f64) {
+        self.verification.set_check_rate(rate);
+    }
+
+    pub fn sample_executed_steps(&self) -> Vec<StepIndex> {
+        self.verification.sample_executed_steps(&self.dependencies)
+    }
+
+    pub fn group_awaiting_steps(&self) -> BTreeMap<NodeIndex, Vec<StepIndex>> {
+        self.verification.group_awaiting_steps(&self.dependencies)
+    }
+}
+
+/// See `Placement`.
+impl Progress {
+    pub fn has_blocked_checks(&self) -> bool {
+        self.placement.has_blocked_checks(&self.verification)
+    }
+
+    pub fn abort_blocked_checks(&mut self, candidates: &[NodeIndex]) {
+        self.placement.abort_blocked_checks(&mut self.dependencies, &self.verification, candidates);
+        self.dispatch_events();
+    }
+
+    pub fn fail_readers(&mut self, lost_hashes: &Set<Hash>) {
+        self.placement.fail_readers(&mut self.dependencies, &self.verification, lost_hashes);
+        self.dispatch_events();
+    }
+
+    pub fn find_irreplaceable_object(&self) -> Option<Hash> {
+        self.placement.find_irreplaceable_object()
+    }
+
+    pub fn has_lost_run_time_input(&self) -> bool {
+        self.placement.has_lost_run_time_input(&self.dependencies)
+    }
+
+    pub fn is_waiting_for_objects(&self) -> bool {
+        self.placement.is_waiting_for_objects()
+    }
+
+    pub fn release_delayed_steps(&mut self) {
+        self.placement.release_delayed_steps();
+    }
+
+    pub fn reconfirm_outputs(&mut self) {
+        self.placement.reconfirm_outputs(&mut self.dependencies);
+    }
+
+    pub fn handle_persistence(&mut self, step: StepIndex, missing: Option<Hash>) {
+        self.placement.handle_persistence(&mut self.dependencies, step, missing);
+    }
+
+    pub fn set_time(&mut self, now: Duration) {
+        self.placement.set_time(now);
+    }
+
+    pub fn count_assigned_steps(&self) -> usize {
+        self.placement.count_assigned_steps()
+    }
+
+    pub fn has_workers(&self) -> bool {
+        self.placement.has_workers()
+    }
+
+    pub fn set_object(&mut self, index: u32, location: Location) {
+        self.placement.set_object(index, location);
+    }
+
+    pub fn set_literal(&mut self, index: u32, bytes: Bytes) {
+        self.placement.set_literal(index, bytes);
+    }
+
+    pub fn unlocated_objects(&self) -> &BTreeSet<u32> {
+        self.placement.unlocated_objects()
+    }
+
+    pub fn find_missing_input(&self) -> Option<Hash> {
+        self.placement.find_missing_input(&self.dependencies)
+    }
+
+    pub fn take_missing_objects(&mut self) -> BTreeSet<Hash> {
+        self.placement.take_missing_objects()
+    }
+
+    pub fn discard_unreachable_objects(&mut self, is_reachable: impl Fn(NodeIndex) -> bool) {
+        self.placement.discard_unreachable_objects(&self.dependencies, is_reachable);
+    }
+
+    pub fn start_locating(&mut self) {
+        self.placement.start_locating();
+    }
+
+    pub fn finish_locating(&mut self) {
+        self.placement.finish_locating();
+    }
+
+    pub fn list_stored_selections<'a>(
+        &self,
+        graph: &'a Graph,
+    ) -> Vec<(StepIndex, &'a str, &Location)> {
+        self.placement.list_stored_selections(&self.dependencies, graph)
+    }
+
+    pub fn set_workers(&mut self, capacities: Vec<WorkerCapacity>) -> bool {
+        self.placement.set_workers(capacities)
+    }
+
+    pub fn discard_unreachable_values(&mut self, is_reachable: impl Fn(NodeIndex) -> bool) {
+        self.placement.discard_unreachable_values(&mut self.dependencies, is_reachable);
+    }
+
+    pub fn take_value_requests(&mut self) -> Option<ValueRequests> {
+        self.placement.take_value_requests()
+    }
+
+    pub fn handle_lenders(
+        &mut self,
+        lenders: impl Iterator<Item = (StepIndex, Lender)>,
+        awaited_steps: &[StepIndex],
+    ) {
+        self.placement.handle_lenders(lenders, awaited_steps);
+    }
+
+    pub fn is_borrowed(&self, step: StepIndex) -> bool {
+        self.placement.is_borrowed(step)
+    }
+
+    pub fn release_dead_values(&mut self) {
+        self.placement.release_dead_values(&self.dependencies);
+    }
+
+    pub fn prefer_worker(&mut self, step: StepIndex, node: NodeIndex) {
+        self.placement.prefer_worker(step, node);
+    }
+
+    pub fn iterate_assigned_steps(&self, node: NodeIndex) -> impl Iterator<Item = StepIndex> {
+        self.placement.iterate_assigned_steps(&self.dependencies, node)
+    }
+
+    pub fn needs_replanning(&self) -> bool {
+        self.placement.needs_replanning()
+    }
+
+    pub fn is_backing_off(&self) -> bool {
+        self.placement.is_backing_off()
+    }
+
+    pub fn update_plan(&mut self) {
+        self.placement.update_plan(&mut self.dependencies, &self.verification);
+        self.dispatch_events();
+    }
+
+    pub fn set_members(
+        &mut self,
+        members: impl Iterator<Item = NodeIndex>,
+        capacities: Arc<BTreeMap<NodeIndex, Resources>>,
+    ) {
+        self.placement.set_members(members, capacities);
+    }
+
+    pub fn find_wait_reason(&self) -> Option<WaitReason> {
+        self.placement.find_wait_reason()
+    }
+
+    pub fn handle_assignment_reply(
+        &mut self,
+        node: NodeIndex,
+        reply: Result<WorkerStatus, Refusal>,
+    ) {
+        self.placement.handle_assignment_reply(node, reply);
+    }
+
+    pub fn probe_workers(&mut self) {
+        self.placement.probe_workers(&self.dependencies);
+    }
+
+    pub fn request_contact(&mut self, node: NodeIndex) {
+        self.placement.request_contact(node);
+    }
+
+    pub fn poll_assignment(&mut self) -> Option<(NodeIndex, Assignment)> {
+        let result = self.placement.poll_assignment(&mut self.dependencies, &self.verification);
+        self.dispatch_events();
+        result
+    }
+}
+
+/// See `Billing`.
+impl Progress {
+    pub fn open_ledger(&mut self, seed: Option<Hash>) {
+        self.billing.open_ledger(&mut self.dependencies, seed);
+    }
+
+    pub fn withdraw_incomplete_blocks(&mut self) {
+        self.billing.withdraw_incomplete_blocks(&self.dependencies, &self.placement);
+    }
+
+    pub fn add_spending(&mut self, step: StepIndex, spending: Spending) {
+        self.billing.add_spending(&self.dependencies, step, spending);
+    }
+
+    pub fn take_spending(&mut self) -> Spending {
+        self.billing.take_spending()
+    }
+
+    pub fn ledger(&self) -> &Ledger {
+        self.billing.ledger()
+    }
+
+    pub fn ledger_mut(&mut self) -> &mut Ledger {
+        self.billing.ledger_mut()
+    }
+
+    pub fn list_answered_keys(&mut self) -> Vec<Hash> {
+        self.billing.list_answered_keys(&mut self.dependencies)
+    }
+
+    pub fn is_beyond_budget(&self, step: StepIndex) -> bool {
+        self.billing.is_beyond_budget(&self.dependencies, &self.verification, step)
+    }
+
+    pub fn count_finished_steps(&self) -> u64 {
+        self.billing.count_finished_steps(&self.dependencies)
+    }
+
+    pub fn count_memo_hits(&self) -> u64 {
+        self.billing.count_memo_hits(&self.dependencies, &self.verification)
+    }
+
+    pub fn has_withheld_input(&self, step: StepIndex) -> bool {
+        self.billing.has_withheld_input(&self.dependencies, &self.verification, step)
+    }
+
+    pub fn take_unpersisted_outputs(&mut self) -> Vec<StepIndex> {
+        self.billing.take_unpersisted_outputs(&mut self.dependencies, &self.verification)
+    }
+}

@@ -1,0 +1,243 @@
+//! Tells the ledger which answers the run has obtained.
+
+use super::dependencies::{Dependencies, Provenance, RecordSummary, StepError};
+use super::placement::Placement;
+use super::verification::Verification;
+use crate::{AbortReason, Charge, FinishedStep, Ledger, Spending};
+use hashfold_model::{Cost, Hash, Map, Operation, Set, StepIndex};
+
+/// A step's events only append to `spending`. The driver passes that to the ledger in batches.
+#[derive(Default)]
+pub(super) struct Billing {
+    /// The charges that the driver has not taken yet.
+    spending: Spending,
+    /// Of each step's last execution that lacked memory. It counts if no worker can take the step.
+    held_spending: Map<StepIndex, Spending>,
+    ledger: Ledger,
+    /// The settled steps that are paid for.
+    paid_step_count: u64,
+}
+
+impl Billing {
+    /// Call it before the first assignment. `seed` is `None` for a run that has no bill.
+    pub fn open_ledger(&mut self, dependencies: &mut Dependencies, seed: Option<Hash>) {
+        dependencies.context.block_statements = seed.and_then(|seed| {
+            // An unpaid step has a resolved key and a computation hash.
+            let unpaid_count =
+                dependencies.topology.order().len().saturating_sub(self.paid_step_count as usize);
+            self.ledger = Ledger::new(dependencies.context.budget, seed, 2 * unpaid_count);
+            self.ledger.open_blocks(dependencies.steps.len())
+        });
+    }
+
+    /// Keeps a settlement from including a worker's claim that the ledger has not charged. The
+    /// ledger must have every result of `take_spending`.
+    pub fn withdraw_incomplete_blocks(
+        &mut self,
+        dependencies: &Dependencies,
+        placement: &Placement,
+    ) {
+        // An unreported execution may have sent a wrong value. Another that read it, or a value
+        // derived from it, has claimed a key that no later execution of its step has.
+        let mut may_have_wrong_value = vec![false; dependencies.steps.len()];
+        for step in dependencies.topology.order() {
+            let state = &dependencies.steps[*step];
+            let has_failed_input = || {
+                state.cause.is_some_and(|cause| {
+                    matches!(dependencies.steps.errors[&cause], StepError::Failure { .. })
+                })
+            };
+            let is_unreported = placement.dispatcher.has_unreported_execution(*step);
+            let may_have_wrong_input = dependencies
+                .graph
+                .iterate_demands(*step)
+                .any(|input| may_have_wrong_value[input as usize]);
+            may_have_wrong_value[*step as usize] = is_unreported || may_have_wrong_input;
+            if is_unreported && may_have_wrong_input
+                || !state.is_settled() && !state.is_paid() && !has_failed_input()
+            {
+                self.ledger.withdraw_block(*step);
+            }
+        }
+    }
+
+    #[inline]
+    pub fn charge_settled_step(&mut self, dependencies: &mut Dependencies, step: StepIndex) {
+        let state = &dependencies.steps[step];
+        if state.is_paid() || dependencies.context.is_check {
+            self.paid_step_count += 1;
+            return;
+        }
+        let hit_key = match state.provenance {
+            Provenance::Executed => None,
+            Provenance::Memoized | Provenance::Published => dependencies.resolve_hit_key(step),
+        };
+        self.spending.charges.extend(match dependencies.context.depth {
+            0 => Some(Charge::Step { computation: dependencies.hashes[step as usize], hit_key }),
+            _ => hit_key.map(|key| Charge::Reduction { key, cost: None }),
+        });
+    }
+
+    /// Accounts for what was obtained or used on behalf of `step`.
+    pub fn add_spending(
+        &mut self,
+        dependencies: &Dependencies,
+        step: StepIndex,
+        spending: Spending,
+    ) {
+        if dependencies.steps.get(step).is_some_and(|state| !state.is_paid()) {
+            self.spending.append(spending);
+        }
+    }
+
+    /// What the run has obtained since the last call.
+    pub fn take_spending(&mut self) -> Spending {
+        std::mem::take(&mut self.spending)
+    }
+
+    /// It is empty unless the run's driver passes it the results of `take_spending`.
+    pub fn ledger(&self) -> &Ledger {
+        &self.ledger
+    }
+
+    pub fn ledger_mut(&mut self) -> &mut Ledger {
+        &mut self.ledger
+    }
+
+    /// The resolved keys of the settled applications, which are the children of an awaiting step.
+    pub fn list_answered_keys(&mut self, dependencies: &mut Dependencies) -> Vec<Hash> {
+        let mut keys = Vec::new();
+        for step in dependencies.topology.clone().order() {
+            if dependencies.steps[*step].is_settled() && self.is_application(dependencies, *step) {
+                keys.extend(dependencies.compute_resolved_key(*step));
+            }
+        }
+        keys
+    }
+
+    fn is_application(&self, dependencies: &Dependencies, step: StepIndex) -> bool {
+        matches!(dependencies.graph.get_operation(step), Operation::Apply(_))
+    }
+
+    fn is_covered(&self, dependencies: &Dependencies, step: StepIndex) -> bool {
+        dependencies.steps[step].is_paid()
+            || self.ledger.covers_step(&dependencies.hashes[step as usize])
+    }
+
+    /// Whether the step's outcome must be withheld, because the budget does not pay for it.
+    pub fn is_beyond_budget(
+        &self,
+        dependencies: &Dependencies,
+        verification: &Verification,
+        step: StepIndex,
+    ) -> bool {
+        // A budget also stops a job before its checks.
+        let is_unchecked_failure = || {
+            dependencies.steps[step].find_settled_failure().is_some()
+                && !verification.has_required_check(dependencies, step)
+        };
+        dependencies.context.budget.is_some()
+            && (!self.is_covered(dependencies, step) || is_unchecked_failure())
+    }
+
+    /// The settled steps, without those that the budget may not pay for.
+    pub fn count_finished_steps(&self, dependencies: &Dependencies) -> u64 {
+        match dependencies.context.budget {
+            Some(_) => self.paid_step_count + self.ledger.count_covered_steps(),
+            None => dependencies.steps.settled_count(),
+        }
+    }
+
+    /// The demanded applications whose answers the tenant had paid for, in this job or earlier.
+    /// The ledger must have no pending read.
+    pub fn count_memo_hits(&self, dependencies: &Dependencies, verification: &Verification) -> u64 {
+        let charges = self.ledger.iterate_charges();
+        let prefixes: Vec<u64> = charges.map(|(key, _)| key.get_prefix()).collect();
+        let mut charged_prefixes: Set<u64> = prefixes.into_iter().collect();
+        let is_hit = |step: &&StepIndex| {
+            let state = &dependencies.steps[**step];
+            self.is_application(dependencies, **step)
+                && (state.is_paid()
+                    || state.is_settled()
+                        && !self.is_beyond_budget(dependencies, verification, **step)
+                        && !charged_prefixes.remove(&state.key_prefix))
+        };
+        let count = dependencies.topology.order().iter().filter(is_hit).count() as u64;
+        count.saturating_sub(self.ledger.earlier_bill().execution_count)
+    }
+
+    /// Whether the step may have read a value that the job has stopped without paying for.
+    pub fn has_withheld_input(
+        &self,
+        dependencies: &Dependencies,
+        verification: &Verification,
+        step: StepIndex,
+    ) -> bool {
+        self.ledger.exceeds_budget()
+            && dependencies
+                .graph
+                .iterate_demands(step)
+                .any(|input| self.is_beyond_budget(dependencies, verification, input))
+    }
+
+    /// Settled outputs to make durable. Pass each to `handle_persistence` afterwards. A durable
+    /// output is granted to the tenant, so a job's stays queued until its budget pays for it.
+    pub fn take_unpersisted_outputs(
+        &mut self,
+        dependencies: &mut Dependencies,
+        verification: &Verification,
+    ) -> Vec<StepIndex> {
+        let mut steps = dependencies.outputs.take_unpersisted(&dependencies.steps);
+        if dependencies.context.depth == 0 && dependencies.context.budget.is_some() {
+            let withheld = steps
+                .extract_if(.., |step| self.is_beyond_budget(dependencies, verification, *step))
+                .collect();
+            dependencies.outputs.postpone_persistence(withheld);
+        }
+        steps
+    }
+
+    pub fn charge_hit(
+        &mut self,
+        dependencies: &Dependencies,
+        step: StepIndex,
+        record: &RecordSummary,
+    ) {
+        if dependencies.context.requires_whole_costs && !dependencies.steps[step].is_paid() {
+            // Nothing is owed beneath a paid key, whose children may be unreachable.
+            let cost = record.cost.as_deref().filter(|_| !record.is_paid).cloned();
+            let (key, cost) =
+                (dependencies.hashes[step as usize], cost.or(record.is_paid.then(Cost::default)));
+            self.spending.charges.push(Charge::Reduction { key, cost });
+        }
+    }
+
+    #[inline]
+    pub fn charge_report(
+        &mut self,
+        dependencies: &Dependencies,
+        step: StepIndex,
+        finished: &mut FinishedStep,
+    ) {
+        if !dependencies.steps[step].is_paid() {
+            self.spending.charges.extend(std::mem::take(&mut finished.charges));
+        }
+    }
+
+    pub fn count_inherited_steps(&mut self, step_count: u64) {
+        self.paid_step_count += step_count;
+    }
+
+    pub fn hold_spending(&mut self, step: StepIndex, spending: Spending) {
+        self.held_spending.insert(step, spending);
+    }
+
+    pub fn charge_failed_step(&mut self, dependencies: &Dependencies, step: StepIndex) {
+        if let Some(spending) = self.held_spending.remove(&step)
+            && let Some(StepError::Aborted(abort)) = dependencies.steps.errors.get(&step)
+            && let AbortReason::StepMemory { .. } = abort.reason
+        {
+            self.add_spending(dependencies, step, spending);
+        }
+    }
+}

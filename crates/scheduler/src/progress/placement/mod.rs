@@ -1,0 +1,127 @@
+//! Decides which steps must run and where, and tells the workers.
+
+mod attempts;
+mod blocked_checks;
+mod misses;
+mod objects;
+mod replanning;
+mod retries;
+mod shipping;
+mod survey;
+
+pub use survey::{Lender, ValueRequests};
+
+use crate::dispatch::Dispatcher;
+use crate::progress::dependencies::{Dependencies, ReportEffect};
+use crate::progress::verification::Verification;
+use crate::{PlacementPolicy, ValueId, WaitReason};
+use attempts::Attempts;
+use hashfold_model::{Graph, Location, NodeIndex, NodeList, StepIndex};
+use objects::StoredObjects;
+use std::collections::BTreeMap;
+use std::time::Duration;
+use survey::Survey;
+
+pub(super) struct Placement {
+    pub policy: PlacementPolicy,
+    pub seed: u64,
+    pub objects: StoredObjects,
+    pub attempts: Attempts,
+    pub dispatcher: Dispatcher,
+    survey: Survey,
+    /// The pending checks that no worker was allowed to execute at the last plan.
+    blocked_checks: Vec<StepIndex>,
+    wait_reasons: BTreeMap<StepIndex, WaitReason>,
+    needs_replanning: bool,
+    plan_count: u32,
+}
+
+impl Placement {
+    pub fn new(graph: &Graph, is_nested: bool, policy: PlacementPolicy, seed: u64) -> Self {
+        Self {
+            policy,
+            seed,
+            objects: StoredObjects::new(graph.objects().len()),
+            attempts: Attempts::default(),
+            dispatcher: Dispatcher::new(graph.step_count(), is_nested),
+            survey: Survey::default(),
+            blocked_checks: Vec::new(),
+            wait_reasons: BTreeMap::new(),
+            needs_replanning: true,
+            plan_count: 0,
+        }
+    }
+
+    pub fn request_plan(&mut self) {
+        self.needs_replanning = true;
+    }
+
+    /// `node` has reported an outcome of `step`. It `was_assignee` when the report arrived.
+    #[inline]
+    pub fn handle_outcome(
+        &mut self,
+        dependencies: &Dependencies,
+        verification: &Verification,
+        (node, was_assignee): (NodeIndex, bool),
+        step: StepIndex,
+        effect: ReportEffect,
+    ) {
+        self.dispatcher.record_report(step);
+        self.attempts.record_success(step);
+        match effect {
+            ReportEffect::FirstOutcome | ReportEffect::Recomputation => {
+                if effect == ReportEffect::FirstOutcome || !verification.is_pending(step) {
+                    self.dispatcher.unassign_step(step, Some(node));
+                }
+                self.survey.discard_answer(step);
+                if dependencies.steps[step].find_value().is_some() {
+                    self.announce_value(dependencies, step, was_assignee);
+                }
+            }
+            ReportEffect::Duplicate | ReportEffect::Conflict if was_assignee => {
+                self.dispatcher.unassign_step(step, Some(node));
+                self.needs_replanning |= effect == ReportEffect::Conflict;
+            }
+            ReportEffect::Duplicate | ReportEffect::Conflict => {}
+        }
+    }
+
+    pub fn handle_new_check(&mut self, step: StepIndex, avoided_nodes: NodeList) {
+        self.attempts.open_attempt(step).history.avoided_nodes = avoided_nodes;
+        self.dispatcher.unassign_step(step, None);
+        self.needs_replanning = true;
+    }
+
+    pub fn handle_ended_check(&mut self, step: StepIndex) {
+        self.attempts.open_attempt(step).history.avoided_nodes.clear();
+    }
+
+    /// `now` is the time since the run began, and never decreases.
+    pub fn set_time(&mut self, now: Duration) {
+        self.dispatcher.now = now;
+    }
+
+    pub fn count_assigned_steps(&self) -> usize {
+        self.dispatcher.assigned_count()
+    }
+
+    pub fn has_workers(&self) -> bool {
+        self.dispatcher.worker_count() > 0
+    }
+
+    #[inline]
+    pub fn find_location<'a>(
+        &'a self,
+        dependencies: &'a Dependencies,
+        value: ValueId,
+    ) -> Option<&'a Location> {
+        match value {
+            ValueId::Object(index) => self.objects.locations[index as usize].as_ref(),
+            // The planner's order would otherwise miss the cache for every input of a new graph.
+            ValueId::Step(_) if self.plan_count == 0 && dependencies.steps.settled_count() == 0 => {
+                None
+            }
+            ValueId::Step(step) => dependencies.steps[step].find_available_value(),
+        }
+    }
+}
