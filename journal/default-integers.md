@@ -47,7 +47,7 @@ The checked cast first raised an ordinary exception. NumPy's indexing does not n
 Before that last change and the placeholder's, over 21,000 of those tests passed (SciPy 9,004, pandas 6,166, scikit-learn 3,876, NumPy 1,786, statsmodels 801 were
 compared; a sample of each test's parameters, and 40 s for each file). Six pass only without the change: five expect 32 bits, and
 one calls a private Cython function. About fifteen more of SciPy's, which compare an index's dtype with `int` or call private
-functions, differed in an earlier pass that was not repeated.
+functions, differed in an earlier pass that was not repeated. A dozen files ran again on the final module, with no new difference.
 
 ## Limits
 

@@ -50,6 +50,10 @@ class StepFailedError(StepError):
     """The step, or one that it depends on, failed. `reason` includes its standard error."""
 
 
+class FailedWriteCheckError(StepFailedError, InvalidInputError):
+    """The step that checks a lazy variable found a value that its encoding cannot represent."""
+
+
 class DeterminismFaultError(StepError):
     """Two executions of the step, or of one that it depends on, disagreed."""
 

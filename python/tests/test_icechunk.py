@@ -316,3 +316,26 @@ def test_one_of_concurrent_exports_claims_the_prefix(
     assert successes.count(True) == 1
     stored = xr.open_zarr(url, storage_options=storage_options)
     xr.testing.assert_equal(stored, EAGER + successes.index(True))
+
+
+@pytest.mark.parametrize("method", ["to_zarr", "to_icechunk"])
+def test_write_that_would_change_values_or_labels_is_refused(
+    repository: icechunk.Repository, lazy: xr.Dataset, method: str
+) -> None:
+    packing = {"dtype": "i2", "scale_factor": 0.1, "_FillValue": -9}
+    data = lazy.tas.assign_attrs(units="K")
+    commit_write(repository, data, encoding={"tas": packing})
+    session = repository.writable_session("main")
+    changes = {
+        "cannot represent": data * 100,
+        "has units K": data.assign_attrs(units="degC"),
+        "'time' differs": data.isel(time=slice(None, None, -1)),
+    }
+    region: Any = dict.fromkeys(data.dims, slice(None))
+    for message, changed in changes.items():
+        with pytest.raises(hashfold.InvalidInputError, match=message):
+            if method == "to_zarr":
+                changed.to_zarr(session.store, region=region)
+            else:
+                to_icechunk(changed, session, region=region)
+        assert not session.has_uncommitted_changes

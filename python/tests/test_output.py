@@ -242,7 +242,9 @@ def test_failed_encoding_step_keeps_earlier_store(
             lazy.where(lazy.tas > 0).to_zarr(store, encoding={"tas": {"dtype": "int64"}}, **options)
         assert read_files(store) == files
         # Without the check, the step that encodes the chunk fails.
-        monkeypatch.setattr("hashfold.arrays.output.round_trip.is_true_on_cluster", lambda _: True)
+        monkeypatch.setattr(
+            "hashfold.arrays.output.round_trip.find_assertion_failure", lambda _: None
+        )
 
 
 @pytest.mark.parametrize("is_permanent", [False, True])

@@ -4,6 +4,7 @@ import functools
 from pathlib import Path
 from typing import Any
 
+import distributed
 import hashfold
 import numpy as np
 import pytest
@@ -74,6 +75,23 @@ def test_number_is_stored_or_refused(
     np.testing.assert_allclose(load_output(tmp_path, engine).tas, values, rtol=3e-6)
 
 
+@pytest.mark.parametrize("method", ["to_zarr", "to_netcdf"])
+def test_deferred_block_is_checked_by_a_distributed_worker(
+    result: xr.Dataset, tmp_path: Path, method: str
+) -> None:
+    def write_value(value: float) -> None:
+        data = result.assign(tas=xr.Variable("x", [1, value]).chunk(1))
+        options = {"mode": "w", "encoding": {"tas": {"dtype": "i2"}}, "compute": False}
+        getattr(data, method)(tmp_path / "output", **options).compute()
+
+    with distributed.Client(n_workers=1, host="127.0.0.1", dashboard_address=None):
+        write_value(400.0)
+        with expect_refusal(match="cannot represent the value 40000"):
+            write_value(40000.0)
+    engine = "zarr" if method == "to_zarr" else "netcdf4"
+    assert load_output(tmp_path, engine).tas.values.tolist() == [1, 400]
+
+
 @pytest.mark.parametrize("engine", ENGINES)
 def test_fractions_are_rounded_only_on_request(
     result: xr.Dataset, tmp_path: Path, engine: str
@@ -125,6 +143,8 @@ def test_valid_variables_are_written_as_by_xarray(
         (np.array(["3000-01-01", "NaT"], "M8[s]"), {}, days),
         (np.array([90, "NaT"], "m8[s]"), {}, {"units": "hours", "dtype": "f8"}),
         (model_times, {}, days),
+        (TIMES, {}, days | {"calendar": "noleap"}),
+        (np.array([0.1, 2], object), {}, {"dtype": "f4"}),
         (xr.date_range("1500", periods=2, use_cftime=True).values, {}, days),
     ]
     data = xr.Dataset({f"field{index}": ("x", *item) for index, item in enumerate(fields)})
@@ -137,7 +157,9 @@ def test_valid_variables_are_written_as_by_xarray(
     for mode in ("w", "a"):
         # xarray itself refuses these for an existing Zarr array.
         omitted_names = (
-            ["field1", "field2", "field8", "field10"] if (mode, engine) == ("a", "zarr") else []
+            ["field1", "field2", "field8", "field10", "field17"]
+            if (mode, engine) == ("a", "zarr")
+            else []
         )
         write_output(result.assign(data).drop_vars(omitted_names), tmp_path, engine, mode=mode)
         stored = load_output(tmp_path, engine).drop_vars("result")

@@ -7,6 +7,7 @@ from typing import Any
 import numpy as np
 import pandas as pd
 import xarray as xr
+from numpy.typing import NDArray
 
 from hashfold.arrays.conventions import MARKER_ATTRIBUTES, PACKING_ATTRIBUTES
 
@@ -23,14 +24,23 @@ def get_calendar(variable: xr.Variable) -> str | None:
     return "standard" if calendar == "proleptic_gregorian" else calendar
 
 
+def convert_objects(values: NDArray[Any]) -> NDArray[Any]:
+    """Gives an array of Python numbers a numeric dtype."""
+    kind = values.dtype.kind == "O" and pd.api.types.infer_dtype(values.ravel(), skipna=False)
+    has_numbers = kind in ("floating", "integer", "mixed-integer-float")
+    return np.array(values.tolist()) if has_numbers else values
+
+
 def adopt_stored_encoding(new: xr.Variable, stored: xr.Variable) -> xr.Variable:
     """xarray ignores the dtype, fill value and packing that an existing NetCDF variable keeps."""
     if stored.dtype.kind not in "iuf" or new.dtype.kind == "b":
         return new
     new = new.copy(deep=False)
+    if new.dtype.kind == "O" and new.chunks is None:
+        new = new.to_base_variable().copy(data=convert_objects(new.values))
     kept = {key: value for key, value in stored.attrs.items() if key not in new.attrs}
     packing = {key: kept[key] for key in PACKING_KEYS if key in kept}
-    if packing and new.dtype.kind in "iu":
+    if packing.keys() & PACKING_ATTRIBUTES and new.dtype.kind in "iu":
         new = new.to_base_variable().copy(data=new.data.astype(np.float64))
     new.encoding = packing | new.encoding | {"dtype": stored.dtype.newbyteorder("=")}
     markers = [kept[key] for key in MARKER_ATTRIBUTES if key in kept]

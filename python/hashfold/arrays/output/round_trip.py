@@ -9,6 +9,8 @@ import numpy as np
 import pandas as pd
 import xarray as xr
 from numpy.typing import NDArray
+from xarray.coding.cftime_offsets import get_date_type
+from xarray.coding.times import _is_standard_calendar
 
 from hashfold.arrays.array import LazyArray
 from hashfold.arrays.combining import MAX_TIME_ROUNDING
@@ -21,8 +23,13 @@ from hashfold.arrays.conventions import (
     normalize_attributes,
 )
 from hashfold.arrays.output.computing import compute_on_cluster
-from hashfold.arrays.output.encodings import VALUE_KEYS, create_time_coder, get_calendar
-from hashfold.errors import InvalidInputError, StepFailedError
+from hashfold.arrays.output.encodings import (
+    VALUE_KEYS,
+    convert_objects,
+    create_time_coder,
+    get_calendar,
+)
+from hashfold.errors import FailedWriteCheckError, InvalidInputError, StepFailedError
 
 # Bounds the temporary arrays of a comparison in memory.
 SLICE_ELEMENTS = 1 << 16
@@ -62,14 +69,14 @@ class NumberFormat:
         return values * self.scale + self.offset if self.is_packed else values
 
 
-def is_true_on_cluster(condition: xr.Variable) -> bool:
+def find_assertion_failure(condition: xr.Variable) -> StepFailedError | None:
     """Downloads no result: a step fails if it converts a missing value to an integer."""
     checked = condition.astype(np.float64).where(condition).astype(np.int8)
     try:
         compute_on_cluster(xr.Dataset({"write_check": checked}))
-    except StepFailedError:
-        return False
-    return True
+    except StepFailedError as error:
+        return error
+    return None
 
 
 def convert_to_durations(times: NDArray[Any]) -> Any:
@@ -206,6 +213,21 @@ class RoundTrip:
     def _check_objects(self, given: NDArray[Any], encoded: NDArray[Any]) -> None:
         expected = given.ravel()
         try:
+            calendar = self.requested_encoding.get("calendar")
+            is_requested = calendar is not None and calendar == self.stored_attributes.get(
+                "calendar"
+            )
+            # NumPy's times name no calendar, so the same dates in a requested one are equal.
+            if (
+                given.dtype.kind == "M"
+                and is_requested
+                and not _is_standard_calendar(str(calendar))
+            ):
+                date_type = get_date_type(calendar)
+                times = expected.astype("M8[us]").tolist()
+                fields = [(*time.timetuple()[:6], time.microsecond) for time in times]
+                expected = np.array([date_type(*item) for item in fields])
+                given = expected.reshape(given.shape)
             actual = self._decode_objects(given, encoded).ravel()
         except (OverflowError, ValueError) as error:
             self._raise_error(expected[0], f"not decodable: {error}")
@@ -233,7 +255,7 @@ class RoundTrip:
 
     def check_block(self, given: Any, encoded: Any) -> Any:
         """Returns `encoded`."""
-        arrays = np.asarray(given), np.asarray(encoded)
+        arrays = convert_objects(np.asarray(given)), np.asarray(encoded)
         with np.errstate(all="ignore"):
             if self._has_numbers(arrays[0]):
                 for values, encoded_values in iterate_slices(*arrays):
@@ -246,7 +268,7 @@ class RoundTrip:
 
     def _check_on_cluster(self, given: xr.Variable, encoded: xr.Variable) -> None:
         is_changed = xr.Variable(given.dims, self._find_changed_numbers(given.data, encoded.data))
-        if is_true_on_cluster(~is_changed.any()):
+        if (failure := find_assertion_failure(~is_changed.any())) is None:
             return
         if self.stored_dtype.kind in "iu":
             # A step fails instead of casting such a value.
@@ -257,7 +279,10 @@ class RoundTrip:
             example = (
                 given.astype(np.float64).where(is_changed, -np.inf).max(skipna=False).compute()
             )
-            self._raise_number_error(example.item(), given.dtype)
+            try:
+                self._raise_number_error(example.item(), given.dtype)
+            except InvalidInputError as error:
+                raise FailedWriteCheckError(failure.name, failure.computation, str(error)) from None
 
     def _is_lossless(self, given: xr.Variable, encoded: xr.Variable) -> bool:
         """Whether the types alone show that no value changes."""

@@ -104,11 +104,12 @@ def list_requested_encodings(
         is_from_file = bool(variable.encoding.keys() & {"original_shape", "preferred_chunks"})
         return is_from_file or name in coordinate_names or variable.dims == (name,)
 
-    return {
-        name: {key: item.encoding[key] for key in encodings.VALUE_KEYS if key in item.encoding}
-        for name, item in variables.items()
-        if name in explicit_names or not is_inherited(name, item)
-    }
+    def select_encoding(name: Hashable, variable: xr.Variable) -> dict[str, Any]:
+        is_chosen = name in explicit_names or not is_inherited(name, variable)
+        keys = ("calendar", *(encodings.VALUE_KEYS if is_chosen else ()))
+        return {key: variable.encoding[key] for key in keys if key in variable.encoding}
+
+    return {name: select_encoding(name, item) for name, item in variables.items()}
 
 
 def get_final_attributes(store: Any, encoded: xr.Variable, stored: xr.Variable | None) -> Any:
