@@ -58,6 +58,13 @@ attribute, until it enters a call, a sum or a product. A Cython function that `n
 
 The runtime has a new hash, so it is installed and compiled once more, and every function's steps execute once more.
 
+| price of a job of one call, in credits | before | after |
+| --- | --- | --- |
+| `x.max()` | 31 | 30 |
+| 200 calls of `linregress` | 1,071 | 794 |
+| A Python loop with 200,000 calls on scalars, whose results are each tested for an index | 2,036 | 2,772 |
+
 ## Tests
 
 `python/tests/numeric_cases.py`, through `test_function_has_the_value_of_64_bit_numpy` and `test_index_beyond_32_bits_fails`.
+Of the former's 149 cases, 43 failed or gave a wrong value before.
