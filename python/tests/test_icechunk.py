@@ -134,7 +134,7 @@ def test_each_mode_stores_what_xarray_stores(
     xr.testing.assert_equal(open_main(repository, group="night"), xr.open_zarr(path))
 
 
-@pytest.mark.parametrize("options", [{"append_dim": "time"}, {"region": "auto"}, {"mode": "w"}])
+@pytest.mark.parametrize("options", [{"append_dim": "time"}, {"mode": "r+"}, {"mode": "w"}])
 def test_conflicting_writers_give_one_whole_commit_and_one_error(
     repository: icechunk.Repository,
     url: str,
@@ -146,7 +146,7 @@ def test_conflicting_writers_give_one_whole_commit_and_one_error(
 ) -> None:
     commit_write(repository, lazy.isel(time=slice(4)))
     reader, barrier = open_main(repository), threading.Barrier(2, timeout=120)
-    times = slice(4, 6) if "append_dim" in options else slice(1, 4)
+    times = slice(4, 6) if "append_dim" in options else slice(4)
     publish_changes = icechunk_output.SessionStore.publish_changes
 
     def publish_together(*arguments: Any) -> None:
@@ -165,6 +165,25 @@ def test_conflicting_writers_give_one_whole_commit_and_one_error(
     (EAGER.isel(time=times) + winner).to_zarr(tmp_path / "expected", **options)
     xr.testing.assert_equal(open_main(repository), xr.open_zarr(tmp_path / "expected"))
     xr.testing.assert_equal(reader, EAGER.isel(time=slice(4)))
+
+
+def test_concurrent_regions_that_share_a_chunk_are_all_committed(
+    repository: icechunk.Repository, url: str, storage_options: dict[str, Any], lazy: xr.Dataset
+) -> None:
+    def write_region(index: int) -> None:
+        lazy.isel(time=[index]).to_zarr(url, region="auto", storage_options=storage_options)
+
+    commit_write(repository, lazy * 0)
+    with ThreadPoolExecutor(6) as pool:
+        list(pool.map(write_region, range(6)))
+    xr.testing.assert_equal(open_main(repository), EAGER)
+
+
+def test_dataset_without_results_does_not_replace_the_repository(
+    repository: icechunk.Repository, url: str, storage_options: dict[str, Any]
+) -> None:
+    EAGER.tas.to_zarr(url, mode="w", storage_options=storage_options)
+    xr.testing.assert_equal(open_main(repository), EAGER)
 
 
 def test_plain_store_is_imported_and_then_updated_from_its_own_contents(
@@ -201,12 +220,19 @@ def test_opened_session_keeps_its_uncommitted_version(
         xr.testing.assert_equal(version.compute(), EAGER * 2**index)
 
 
+@pytest.mark.parametrize("is_rewritten", [False, True])
 @pytest.mark.parametrize("options", [{"append_dim": "time"}, {"mode": "w"}])
 def test_failed_write_leaves_the_session_as_it_was(
-    repository: icechunk.Repository, lazy: xr.Dataset, monkeypatch: pytest.MonkeyPatch, options: Any
+    is_rewritten: bool,
+    repository: icechunk.Repository,
+    lazy: xr.Dataset,
+    monkeypatch: pytest.MonkeyPatch,
+    options: Any,
 ) -> None:
     commit_write(repository, lazy.isel(time=slice(2)))
     session = repository.writable_session("main")
+    if is_rewritten:
+        lazy.isel(time=slice(2)).to_zarr(session.store, mode="w")
     lazy.isel(time=slice(2, 4)).to_zarr(session.store, append_dim="time")
 
     def interrupt_write(*_: Any) -> None:

@@ -6,9 +6,10 @@ garbage collection ignores them. Icechunk is optional, and imported only for a r
 """
 
 import base64
+import io
 import pickle
 import sys
-from collections.abc import Callable, Mapping
+from collections.abc import Iterator, Mapping
 from typing import Any, NamedTuple
 
 from hashfold.arrays.file_systems import create_address_file_system
@@ -47,13 +48,12 @@ def is_icechunk_store(store: Any) -> bool:
     return module is not None and isinstance(store, module.IcechunkStore)
 
 
-def decode_session(session: Any, convert_map: Callable[[Any], Any] | None = None) -> Any:
+def decode_fields(session: Any) -> Iterator[Any]:
     import msgpack
 
-    serialized = session._session.as_bytes()
-    return msgpack.unpackb(
-        serialized, use_list=False, strict_map_key=False, object_hook=convert_map
-    )
+    stream = io.BytesIO(session._session.as_bytes())
+    decoder = msgpack.Unpacker(stream, use_list=False, strict_map_key=False, max_buffer_size=0)
+    return (decoder.unpack() for _ in range(decoder.read_array_header()))
 
 
 def copy_session(session: Any, serialized: bytes | None = None) -> Any:
@@ -64,8 +64,14 @@ def copy_session(session: Any, serialized: bytes | None = None) -> Any:
     return ForkSession(type(native).from_bytes(serialized or native.as_bytes()))
 
 
+def copy_without_changes(session: Any) -> Any:
+    copy = copy_session(session)
+    copy.discard_changes()
+    return copy
+
+
 def describe_storage(session: Any) -> dict[str, Any]:
-    fields = decode_session(session)
+    fields = decode_fields(session)
     return next((item for item in fields if isinstance(item, dict) and "type" in item), {})
 
 
@@ -118,14 +124,22 @@ def register_chunks(session: Any, chunks: Mapping[str, ChunkObject]) -> None:
         unregistered[location] = chunk
         copy.store.set_virtual_ref(key, location, offset=0, length=1, validate_container=False)
 
-    def convert_reference(item: dict[Any, Any]) -> Any:
-        match item:
-            case {"Virtual": (location, *_)} if location in unregistered:
+    def select_references(item: Any, empty: Any) -> Any:
+        """`empty` with the converted references under `item`, or `None` if there are none."""
+        match item, empty:
+            case {"Virtual": (location, *_)}, _ if location in unregistered:
                 chunk = unregistered.pop(location)
                 return {"Ref": ((chunk.chunk_id, ()), 0, chunk.size_bytes)}
-        return item
+            case dict(), _:
+                parts = {key: select_references(item[key], (empty or {}).get(key)) for key in item}
+                return {key: part for key, part in parts.items() if part} or None
+            case tuple(), tuple() if any(fields := list(map(select_references, item, empty))):
+                return [field or default for field, default in zip(fields, empty, strict=True)]
+        return None
 
-    fields = decode_session(copy, convert_reference)
+    # Icechunk would take the session's own changes, if they were merged again, for a conflict.
+    empty_copy = copy_without_changes(copy)
+    fields = select_references(tuple(decode_fields(copy)), tuple(decode_fields(empty_copy)))
     if unregistered:
         version = sys.modules["icechunk"].__version__
         raise UnsupportedFormatError(f"the sessions of Icechunk {version} are not supported")

@@ -168,6 +168,8 @@ def store_dataset(
     for file_system, path, match in matches:
         for file in [match] if match else list_files(file_system, path):
             name = posixpath.relpath(normalize_path(file.path), root)
+            if posixpath.basename(posixpath.dirname(name)) == _native.CLAIM_DIRECTORY:
+                continue
             if replace(files.setdefault(name, file), path=file.path) != file:
                 raise InvalidInputError(f"two different files have the path {file.path}")
     hashes = upload_local_files([file for file in files.values() if not file.file_system], client)

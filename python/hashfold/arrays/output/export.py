@@ -25,7 +25,7 @@ from hashfold.arrays.output.staged_store import (
     list_prefixes,
     read_bytes,
 )
-from hashfold.errors import ExistingStoreError
+from hashfold.errors import ExistingStoreError, UnavailableError
 
 UPDATE_ADVICE = """\
 A plain Zarr store in a bucket is written once, by one call. Write to a new prefix, or first \
@@ -106,6 +106,8 @@ class FileSystemObjects(StoreObjects):
             code = getattr(error.__cause__, "response", {}).get("Error", {}).get("Code")
             if isinstance(error, FileExistsError) or code in ("PreconditionFailed", "412"):
                 return False
+            if code == "ConditionalRequestConflict":
+                raise UnavailableError(f"another request interfered with {key!r}") from error
             if code not in UNSUPPORTED_CONDITION_CODES:
                 raise
             if self.has_contents(key):

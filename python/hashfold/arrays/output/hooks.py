@@ -196,9 +196,10 @@ def write_remote_zarr(
 @install_hook("to_zarr", *WRITABLE_TYPES)
 def write_zarr(original: Original, item: Any, /, *args: Any, **options: Any) -> Any:
     """A large result stays out of memory."""
-    if zarr_output.current_writer.get() is not None or not has_results(item):
-        return original(item, *args, **options)
     options = bind_options(original, item, *args, **options)
+    is_nested = zarr_output.current_writer.get() is not None
+    if is_nested or not (has_results(item) or remote_targets.is_repository_url(options)):
+        return original(item, **options)
     target, storage_options = options.get("store"), options.get("storage_options")
     if (remote := remote_targets.find_target(target, storage_options)) is not None:
         return write_remote_zarr(original, item, options, remote)

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import sys
 import uuid
 from collections.abc import AsyncIterator
 from types import ModuleType, SimpleNamespace
@@ -182,7 +183,10 @@ class DatasetWriter:
         """The caller merges the returned session if the dataset has Dask variables."""
         if self._dataset.__dask_graph__() is None:
             return None
-        return icechunk_session.copy_session(self._options["store"].session)
+        session = self._options["store"].session
+        # Icechunk 1 gives this writer a fork, and later versions the user's own session.
+        is_fork = sys.modules["icechunk"].__version__.startswith("1.")
+        return session if is_fork else icechunk_session.copy_without_changes(session)
 
 
 def create_writer(original: Original, dataset: xr.Dataset, **options: Any) -> Any:

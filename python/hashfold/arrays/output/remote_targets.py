@@ -27,6 +27,7 @@ LOCAL_PROTOCOLS = {"file", "local", "memory", "zip"}
 LOCAL_OBJECT_STORES = ("LocalStore", "MemoryStore")
 # Options of an s3fs instance that change none of its requests.
 INSTANCE_OPTIONS = {"asynchronous", "skip_instance_cache", "use_listings_cache"}
+MAX_REGION_ATTEMPT_COUNT = 8
 
 
 class ZarrCall(NamedTuple):
@@ -96,20 +97,20 @@ def write_session(call: ZarrCall, location: StorePath) -> Any:
 def commit_to_repository(call: ZarrCall, repository: Any, url: str) -> Any:
     import icechunk
 
-    session = repository.writable_session("main")
-    result = write_session(call, StorePath(session.store))
-    # Writers of other chunks do not conflict with a region. Any other write depends on the group.
+    # Many writers may each fill a region, in any order. Any other write depends on its whole group.
     is_region = call.options.get("region") is not None and call.options.get("mode") in (None, "r+")
-    try:
-        if session.has_uncommitted_changes:
-            solver = icechunk.ConflictDetector() if is_region else None
-            session.commit("Write a Hashfold result", rebase_with=solver)
-    except (icechunk.ConflictError, icechunk.RebaseFailedError) as error:
-        raise ConcurrentWriteError(
-            f"another writer committed to {url} during this write, which changed nothing; open "
-            "the repository again, and repeat the write"
-        ) from error
-    return result
+    for _ in range(MAX_REGION_ATTEMPT_COUNT if is_region else 1):
+        session = repository.writable_session("main")
+        result = write_session(call, StorePath(session.store))
+        with contextlib.suppress(icechunk.ConflictError, icechunk.RebaseFailedError):
+            if session.has_uncommitted_changes:
+                solver = icechunk.ConflictDetector() if is_region else None
+                session.commit("Write a dataset", rebase_with=solver)
+            return result
+    raise ConcurrentWriteError(
+        f"another writer committed to {url} during this write, which changed nothing; open the "
+        "repository again, and repeat the write"
+    )
 
 
 class RemoteTarget:
@@ -132,7 +133,7 @@ class RemoteTarget:
             return icechunk_session.find_location(store.session) is not None
         return self._s3_options is not None
 
-    def _find_repository(self) -> Any:
+    def find_repository(self) -> Any:
         if self._s3_options is None:
             return None
         path = self._url.partition("://")[2]
@@ -145,7 +146,7 @@ class RemoteTarget:
         """Refuses an update of a plain store before its job runs."""
         updates = [name for name in ("append_dim", "region") if options.get(name) is not None]
         updates += ["mode"] if options.get("mode") == "r+" else []
-        if updates and not self.is_session() and not self._find_repository():
+        if updates and not self.is_session() and not self.find_repository():
             cause = f"{updates[0]}={options[updates[0]]!r} would change an existing store"
             raise create_refusal(self._url, cause)
 
@@ -153,7 +154,7 @@ class RemoteTarget:
         location = self._location
         if self.is_session():
             return write_session(call, location)
-        if repository := self._find_repository():
+        if repository := self.find_repository():
             return commit_to_repository(call, repository, self._url)
         store = ExportStore(location.store, location.path, self._url, self._s3_options)
         return redirect_result(run_writer(call, store, ""), location)
@@ -179,3 +180,14 @@ def find_target(store: Any, storage_options: Mapping[str, Any] | None) -> Remote
         return None
     store._check_writable()
     return RemoteTarget(StorePath(store, path))
+
+
+def is_repository_url(options: Mapping[str, Any]) -> bool:
+    """`options` are those of `to_zarr`. xarray alone would delete a repository with `mode="w"`."""
+    store = options.get("store")
+    if isinstance(store, str) and store.startswith(("s3://", "s3a://")):
+        # xarray's own write need not read outside its group.
+        with contextlib.suppress(PermissionError):
+            target = find_target(store, options.get("storage_options"))
+            return target is not None and target.find_repository() is not None
+    return False
