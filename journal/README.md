@@ -56,8 +56,8 @@ Start with [the main design decisions](design.md). [Assumptions](assumptions.md)
 ## Arrays and buckets
 
 - [The kernels](array-kernels.md), [their correctness](array-correctness.md) and [operations along an axis](array-lines.md).
-- [Users' functions](user-functions.md), [buckets](buckets.md) and [series of many files](many-files.md).
 - [One commit routine for local outputs](local-commits.md).
+- [Users' functions](user-functions.md), [buckets](buckets.md), [writes to them](bucket-writes.md) and [series of many files](many-files.md).
 
 ## Testing
 

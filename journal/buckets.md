@@ -33,6 +33,6 @@ the ICU crates out of the build. Chunks get gzip and not zstd, because gzip has 
 ## Lost Zarr chunks
 
 The format defines an absent chunk as the fill value, and writers rely on that, so refusing every one would refuse an ordinary land mask. A store that
-Hashfold writes has every chunk, and a list of the written regions beside them. The list is written first, so it also exposes an interrupted write. An
+Hashfold writes has every chunk, and a list of the written regions beside them. An
 attribute could not do this, because xarray copies attributes to derived stores, whose writers omit chunks. In other stores a loss is an error only
 where `actual_range`, a null fill value or a coordinate's order proves it. Elsewhere no reader can tell.

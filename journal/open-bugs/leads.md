@@ -6,26 +6,18 @@ The independent tests saw these once, or found them by reading. Each needs a scr
 
 - In one load run of lazy graphs with 2 MiB caches and erased disks, six succeeded jobs had unexpected prices, such as 919 and 924 for
   two tenants' runs of one graph. Nine further runs, with 8,957 jobs and 35 erasures, showed none, and neither did a later test.
-- Another program, or a bucket's writer on another machine, can change Zarr metadata or a shared chunk between a write's last check
+- Another program can change Zarr metadata or a shared chunk between a write's last check
   and its commit ([why](../bugs/concurrent-writes-revert-zarr-metadata.md)).
-- A reader that follows a commit's link while the writer removes its directory may read a fill value. Bucket writers with different
-  `TMPDIR`s share no lock, and the second of two writers that create one store may replace the root's attributes.
-- Two writers that create or replace one array in a bucket use the same keys, so they may mix values, and one that fails may delete the
-  other's chunks. [The lock](../bugs/failed-rewrite-deletes-committed-chunks.md) does not cover writers on different machines, a store
-  and its group named by different URLs, or a new variable with `mode="a"`.
-- `SIGKILL` after a rewrite's commit can leave a removed variable's chunks in a bucket, which a later template of that name adopts.
+- A reader that follows a commit's link while the writer removes its directory may read a fill value.
 - A write does not check the casts of Dask variables, or of `_Unsigned` values with a fill value. Nor does it check whether a `region`
   or a parent group relabels stored variables. A user's own `xarray.concat` may round coordinates.
 - Zarr writes with `mode="r+"`, `region`, or deferred or distributed Dask variables keep the stored units without a check.
-- `SIGKILL`, or a request that is in flight during an undo, can leave a rewrite's uncommitted chunks in a bucket.
-- `get -o s3://…` over an earlier Zarr store keeps the keys that the new store omits, so a chunk of fill values reads as the earlier one.
 - `decode_coords="all"` loses `grid_mapping` on output. `-o s3a://…` and `run -o -` create local directories.
 - xclim's `standardized_streamflow_index` once gave 8.21 instead of the local 7.42, possibly from an ill-conditioned fit. Of 1,560 random
   expressions, 16 differed from xarray's, apparently by rounding, infinities or time units. They were not traced.
 - A download is not synced before its rename.
 - Deleting an object whose record was lost answers `not_found` without a tombstone, so a pack can restore it later.
 - A restart drops the test of a doubted node that is down. Its earlier results are still reviewed.
-- A killed append can leave a wholly new static variable beside the earlier length.
 - A download replaces a file that has the ACL `group::---, mask::rw-` with one of mode 0660 and no ACL, so its group may write.
 - In a user's function, NaN becomes 0 as an integer, and so does a negative float as `uint8`. NumPy leaves both undefined.
 - After a rollback, a delayed deletion may take a later upload if the log has lost that deletion itself, or the uploaded tree's root
@@ -33,8 +25,6 @@ The independent tests saw these once, or found them by reading. Each needs a scr
 
 ## Hangs, refusals and costs
 
-- The name of a bucket store's lock ignores the endpoint, since two spellings of one server must exclude each other. So a stuck write
-  also blocks one to the same path on another server.
 - With `execute_twice`, a job takes about 38 s instead of 15 s to fail on full disks. The cause is not isolated.
   `is_waiting_for_disk_space` counts a check's executor.
 - An arbitration does not repeat a third execution that was aborted.
@@ -60,8 +50,6 @@ The independent tests saw these once, or found them by reading. Each needs a scr
 - In a user's function, `np.concatenate` is not the `func` that `__array_function__` receives, so a duck array that compares them raises
   `TypeError`. `np.arange` as a class attribute binds `self`, and `np.ndarray.take` cannot be pickled.
 - After zarr-python sets a whole chunk of strings to `""`, opening the store is refused until its manifest is deleted.
-- `to_zarr` to a bucket raises after its commit if it cannot discard the earlier chunks. On rclone, a rewrite with fewer dimensions can
-  fail with a 500, probably because the keys `0` and `0/0` conflict.
 - The lowest seed needs `admin-token` at every start.
 - A release removes a stored description in its first pass. If its second pass, after a concurrent release, then fails, the repeated
   release lists nothing, and the shared objects stay readable until the sweep. A deletion has no second pass.

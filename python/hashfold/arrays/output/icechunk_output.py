@@ -39,7 +39,7 @@ def check_conditional_writes(location: RepositoryLocation) -> None:
     identity = location.storage_options["endpoint_url"], location.bucket
     if identity in _checked_buckets:
         return
-    file_system = fsspec.filesystem("s3", skip_instance_cache=True, **location.storage_options)
+    file_system = fsspec.filesystem("s3", **location.storage_options)
     key = f"{location.prefix}/.hashfold-probe-{uuid.uuid4().hex}".removeprefix("/")
     request = {"Bucket": location.bucket, "Key": key}
     file_system.call_s3("put_object", Body=b"probe", **request)

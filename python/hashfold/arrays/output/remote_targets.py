@@ -15,7 +15,7 @@ from zarr.storage._common import make_store_path
 from hashfold.arrays import icechunk_session
 from hashfold.arrays.file_systems import has_outdated_endpoint
 from hashfold.arrays.icechunk_session import is_icechunk_store
-from hashfold.arrays.output.export import ExportStore, create_refusal
+from hashfold.arrays.output.export import ExportStore, FileSystemObjects, create_refusal
 from hashfold.arrays.output.icechunk_output import SessionStore
 from hashfold.arrays.output.remote_writer import RemoteStore, RemoteWriter
 from hashfold.arrays.output.zarr_output import current_writer
@@ -136,9 +136,10 @@ class RemoteTarget:
     def find_repository(self) -> Any:
         if self._s3_options is None:
             return None
+        store: Any = self._location.store
         path = self._url.partition("://")[2]
-        file_system = fsspec.filesystem("s3", skip_instance_cache=True, **self._s3_options)
-        if not icechunk_session.has_repository(file_system, path):
+        keys = (f"{path}/{key}".partition("/")[2] for key in icechunk_session.REPOSITORY_KEYS)
+        if not any(map(FileSystemObjects(store).has_contents, keys)):
             return None
         return icechunk_session.open_repository(path, self._s3_options)
 
@@ -185,9 +186,7 @@ def find_target(store: Any, storage_options: Mapping[str, Any] | None) -> Remote
 def is_repository_url(options: Mapping[str, Any]) -> bool:
     """`options` are those of `to_zarr`. xarray alone would delete a repository with `mode="w"`."""
     store = options.get("store")
-    if isinstance(store, str) and store.startswith(("s3://", "s3a://")):
-        # xarray's own write need not read outside its group.
-        with contextlib.suppress(PermissionError):
-            target = find_target(store, options.get("storage_options"))
-            return target is not None and target.find_repository() is not None
-    return False
+    if not (isinstance(store, str) and store.startswith(("s3://", "s3a://"))):
+        return False
+    target = find_target(store, options.get("storage_options"))
+    return target is not None and target.find_repository() is not None
