@@ -190,7 +190,7 @@ def test_plain_store_is_imported_and_then_updated_from_its_own_contents(
     repository: icechunk.Repository, url: str, storage_options: dict[str, Any], lazy: xr.Dataset
 ) -> None:
     common: Any = {"storage_options": storage_options}
-    lazy.to_zarr(f"{url}.zarr", **common)
+    lazy.to_zarr(f"{url}.zarr", zarr_format=2, **common)
     commit_write(repository, hashfold.open_dataset(f"{url}.zarr", **common))
     first_version = hashfold.open_dataset(url, **common)
     for mode in ("w", "r+"):

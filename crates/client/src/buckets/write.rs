@@ -4,8 +4,8 @@ use super::export::{Export, ExportError, ExportRefusal, ExportTarget};
 use super::export::{join_key, list_enclosing_claims};
 use super::{decode_list, paths::split_url};
 use crate::api::{
-    Bucket, BucketCreateRequest, BucketObject, BucketWrite, BucketWriteRequest, ErrorCode,
-    WriteCondition,
+    Bucket, BucketCreateRequest, BucketDescribeRequest, BucketObject, BucketWrite,
+    BucketWriteRequest, ErrorCode, MAX_BUCKET_BATCH_LENGTH, WriteCondition,
 };
 use crate::download::{Download, MAX_DOWNLOAD_ENTRY_COUNT};
 use crate::{Client, ClientError, Progress, Result};
@@ -16,11 +16,19 @@ use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
 use std::{ops::Range, path::Path};
 
-const CONCURRENT_EXPORT_COUNT: usize = 16;
+const CONCURRENT_EXPORT_COUNT: usize = 64;
 
 fn create_write(key: String, blob: Handle, condition: Option<WriteCondition>) -> BucketWrite {
     let Handle { hash, size, .. } = blob;
     BucketWrite { key, hash, offset: 0, length: Some(size), gzip_level: None, condition }
+}
+
+/// For a read, which a writer's credentials need not allow.
+fn ignore_refusal<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(error) if error.get_code() == Some(ErrorCode::InvalidInput) => Ok(None),
+        result => result.map(Some),
+    }
 }
 
 fn convert_export_error(url: &str, error: ExportError<ClientError>) -> ClientError {
@@ -116,29 +124,28 @@ impl Client {
         Ok(std::mem::take(&mut sizes.lock()))
     }
 
-    /// Returns `None` if the server refuses, since a writer's credentials need not allow reading.
-    async fn describe_if_allowed(
-        &self,
-        bucket: &Bucket,
-        keys: &[String],
-    ) -> Result<Option<Vec<Option<BucketObject>>>> {
-        match self.describe_bucket_objects(bucket, keys).await {
-            Err(error) if error.get_code() == Some(ErrorCode::InvalidInput) => Ok(None),
-            result => result.map(Some),
-        }
-    }
-
+    /// The first of `keys` that has an object with contents, as far as the credentials show.
     async fn find_visible_object(
         &self,
         bucket: &Bucket,
         keys: &[String],
     ) -> Result<Option<String>> {
-        // One request for each key, since the credentials may cover only some.
-        let requests = Vec::from_iter(keys.chunks(1).map(|k| self.describe_if_allowed(bucket, k)));
-        let replies: Vec<_> =
-            stream::iter(requests).buffered(CONCURRENT_EXPORT_COUNT).try_collect().await?;
-        let mut objects = replies.into_iter().flatten().flatten().flatten();
-        Ok(objects.find(|object| object.size > 0).map(|object| object.key))
+        let mut batches = Vec::from_iter(keys.chunks(MAX_BUCKET_BATCH_LENGTH).rev());
+        while let Some(batch) = batches.pop() {
+            let request = BucketDescribeRequest { bucket: bucket.clone(), keys: batch.into() };
+            let decode = |body: Bytes| decode_list::<Option<BucketObject>>(&body, batch.len());
+            match ignore_refusal(self.call_bucket_route("describe", request, &[], decode).await)? {
+                Some(objects) => {
+                    if let Some(object) = objects.into_iter().flatten().find(|o| o.size > 0) {
+                        return Ok(Some(object.key));
+                    }
+                }
+                // The credentials may cover only some of the keys.
+                None if batch.len() > 1 => batches.extend(batch.chunks(1).rev()),
+                None => {}
+            }
+        }
+        Ok(None)
     }
 
     /// Writes the object `hash` to `url`: a blob to that key, or a tree under that prefix.
@@ -204,7 +211,7 @@ impl Client {
             let refusal = ExportError::Refused(ExportRefusal::EnclosingExport(claim));
             return Err(convert_export_error(&url, refusal));
         }
-        let objects = self.describe_if_allowed(bucket, &keys).await?;
+        let objects = ignore_refusal(self.describe_bucket_objects(bucket, &keys).await)?;
         let writes = keys.into_iter().zip(blobs).enumerate().map(|(index, (key, blob))| {
             let object = objects.as_ref().map(|objects| objects[index].as_ref());
             create_write(key, blob, object.map(WriteCondition::from_object))

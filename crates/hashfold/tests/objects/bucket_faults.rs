@@ -50,15 +50,21 @@ fn create_response(status: &'static str, body: &str) -> Option<Fault> {
     Some(Fault::Respond(status, String::new(), body.into()))
 }
 
-fn check_abandoned_write(kills_client: bool) {
+/// With `is_tree`, the object is a file of an export, which is deleted between the commands.
+fn check_abandoned_write(kills_client: bool, is_tree: bool) {
     let fixture = Fixture::start();
-    let [old_hash, new_hash] = ["old", "new"].map(|text| put_contents(&fixture, text));
+    let path = if is_tree { "out" } else { "out/result" };
+    let [old_hash, new_hash] = ["old", "new"].map(|text| {
+        fixture.cluster.workspace.write_file("out/result", text);
+        fixture.put_path(path)
+    });
     // The first PUT fails only after both commands, and its node would then repeat it.
     let (arrival_sender, arrivals) = mpsc::channel();
     let (release_sender, releases) = mpsc::channel::<()>();
     let mut channels = Some((arrival_sender, releases));
     fixture.server.inject_faults(move |head| {
-        let (arrival_sender, releases) = channels.take_if(|_| head.starts_with("PUT"))?;
+        let (arrival_sender, releases) =
+            channels.take_if(|_| head.starts_with("PUT /data/out/result"))?;
         Some(Fault::Defer(Box::new(move || {
             arrival_sender.send(()).unwrap();
             _ = releases.recv();
@@ -79,7 +85,8 @@ fn check_abandoned_write(kills_client: bool) {
         None
     });
     let [mut first, mut second] = [old_hash, new_hash].map(|hash| {
-        let mut command = fixture.create_command(&["get", &hash, "-o", "s3://data/result"]);
+        let mut command =
+            fixture.create_command(&["get", &hash, "-o", &format!("s3://data/{path}")]);
         command.env("HASHFOLD_ENDPOINT", &endpoint).stdout(Stdio::null());
         command
     });
@@ -90,23 +97,32 @@ fn check_abandoned_write(kills_client: bool) {
     }
     drop(kill_sender);
     assert_eq!(first.wait().unwrap().success(), !kills_client);
+    if is_tree {
+        fs::remove_dir_all(fixture.storage.get_path("root/data/out")).unwrap();
+    }
     assert!(second.status().unwrap().success());
     drop(release_sender);
     let reply = io::read_to_string(abandoned_connection).unwrap();
-    assert_eq!(fixture.storage.read_file("root/data/result"), b"new");
+    assert_eq!(fixture.storage.read_file("root/data/out/result"), b"new");
     assert!(reply.contains("was not replaced"), "{reply}");
 }
 
 #[test]
 #[ignore = "needs rclone 1.65 or later"]
 fn an_abandoned_write_does_not_replace_a_newer_object() {
-    check_abandoned_write(false);
+    check_abandoned_write(false, false);
+}
+
+#[test]
+#[ignore = "needs rclone 1.65 or later"]
+fn an_abandoned_export_does_not_change_a_newer_one() {
+    check_abandoned_write(false, true);
 }
 
 #[test]
 #[ignore = "needs rclone 1.65 or later"]
 fn a_write_of_a_killed_client_does_not_replace_a_newer_object() {
-    check_abandoned_write(true);
+    check_abandoned_write(true, false);
 }
 
 #[test]

@@ -4,6 +4,7 @@ from collections.abc import Collection, Mapping
 from typing import Any
 
 import xarray as xr
+from numcodecs.abc import Codec
 from xarray.backends.common import ArrayWriter
 
 from hashfold.arrays.output import zarr_output
@@ -12,6 +13,15 @@ from hashfold.arrays.results import (
     COMPUTATION_ATTRIBUTE,
 )
 from hashfold.arrays.xarray_hooks import Original, install_hook, is_lazy
+
+
+def remove_format_2_codecs(variable: xr.Variable) -> None:
+    """A variable keeps them from the store that it was read from, and format 3 refuses them."""
+    variable.encoding = {
+        key: value
+        for key, value in variable.encoding.items()
+        if not (isinstance(value, tuple) and any(isinstance(item, Codec) for item in value))
+    }
 
 
 def choose_encodings(writer: zarr_output.ZarrWriter, store: Any, variables: Any) -> None:
@@ -64,6 +74,9 @@ def write_zarr_variables(
             # A new variable must have the lengths of the others.
             if not variables.keys() <= existing.keys():
                 writer.store.fixed_arrays.update({item.path: item for item in existing.values()})
+        if group.metadata.zarr_format == 3:
+            for name in variables.keys() - set(check_encoding_set):
+                remove_format_2_codecs(variables[name])
         choose_encodings(writer, store, variables)
     else:
         keep_manifests_valid(store, variables, existing)
