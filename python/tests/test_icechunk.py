@@ -183,6 +183,8 @@ def test_dataset_without_results_does_not_replace_the_repository(
     repository: icechunk.Repository, url: str, storage_options: dict[str, Any]
 ) -> None:
     EAGER.tas.to_zarr(url, mode="w", storage_options=storage_options)
+    with pytest.raises(hashfold.InvalidInputError, match="commit the session"):
+        EAGER.chunk().to_zarr(url, mode="w", storage_options=storage_options, compute=False)
     xr.testing.assert_equal(open_main(repository), EAGER)
 
 

@@ -172,7 +172,7 @@ def write_remote_zarr(
     original: Original, item: Any, options: dict[str, Any], target: remote_targets.RemoteTarget
 ) -> Any:
     """A result for a bucket stays on the nodes. Dask's tasks run at once, in this process."""
-    target.check_options(options)
+    target.check_options(options, is_deferred(item, options))
     lazy_bytes = sum(variable.nbytes for variable in list_all_variables(item) if is_lazy(variable))
     is_large = lazy_bytes > zarr_output.MIN_STREAMED_BYTES
     if target.is_session() and is_deferred(item, options) and not is_large:

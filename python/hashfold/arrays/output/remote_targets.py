@@ -20,7 +20,7 @@ from hashfold.arrays.output.icechunk_output import SessionStore
 from hashfold.arrays.output.remote_writer import RemoteStore, RemoteWriter
 from hashfold.arrays.output.zarr_output import current_writer
 from hashfold.arrays.storage import set_variable
-from hashfold.errors import ConcurrentWriteError
+from hashfold.errors import ConcurrentWriteError, InvalidInputError
 
 # No other machine writes to these file systems of fsspec, and stores of obstore.
 LOCAL_PROTOCOLS = {"file", "local", "memory", "zip"}
@@ -143,8 +143,13 @@ class RemoteTarget:
             return None
         return icechunk_session.open_repository(path, self._s3_options)
 
-    def check_options(self, options: Mapping[str, Any]) -> None:
-        """Refuses an update of a plain store before its job runs."""
+    def check_options(self, options: Mapping[str, Any], is_deferred: bool) -> None:
+        """Refuses a write before its job runs."""
+        if is_deferred and self.find_repository():
+            raise InvalidInputError(
+                f"compute=False with Dask variables cannot be one commit to {self._url}; write to "
+                "the store of a session of that repository, and commit the session"
+            )
         updates = [name for name in ("append_dim", "region") if options.get(name) is not None]
         updates += ["mode"] if options.get("mode") == "r+" else []
         if updates and not self.is_session() and not self.find_repository():
