@@ -247,6 +247,17 @@ def test_failed_write_leaves_the_session_as_it_was(
     xr.testing.assert_equal(open_main(repository), EAGER.isel(time=slice(4)))
 
 
+def test_values_that_would_change_do_not_reach_the_session(
+    repository: icechunk.Repository, lazy: xr.Dataset
+) -> None:
+    commit_write(repository, lazy, encoding={"tas": {"dtype": "int16", "_FillValue": -1}})
+    session = repository.writable_session("main")
+    for dataset in (lazy + 40000, lazy.assign(tas=lazy.tas.assign_attrs(units="degC"))):
+        with pytest.raises(hashfold.InvalidInputError, match="tas"):
+            to_icechunk(dataset, session, region="auto")
+    assert not session.has_uncommitted_changes
+
+
 def test_threads_fill_shared_chunks_of_a_template_in_one_session(
     repository: icechunk.Repository, lazy: xr.Dataset
 ) -> None:
