@@ -18,9 +18,8 @@ DIRECTORY = Path(__file__).parent
 REPOSITORY = DIRECTORY.parents[1]
 TIMEOUT_S = 420
 SHUTDOWN_TIMEOUT_S = 30
-LIBRARY_SUFFIXES = ("_library", "s3_server", "network_namespace", "workload")
-# These show their bugs every time. The others depend on timing or on the machine, and may pass.
-DETERMINISTIC_SCRIPTS: set[str] = set()
+# Whether these show their bugs depends on the machine's speed, so they may pass.
+TIMING_DEPENDENT_SCRIPTS = {"large-fault-delays-other-jobs"}
 
 
 class BugShownError(Exception):
@@ -29,7 +28,7 @@ class BugShownError(Exception):
 
 def list_scripts() -> list[Path]:
     paths = sorted(DIRECTORY.glob("*/*.py"))
-    return [path for path in paths if not path.stem.endswith(LIBRARY_SUFFIXES)]
+    return [path for path in paths if not path.stem.endswith("_library")]
 
 
 def run_script(path: Path, log_path: Path) -> int | None:
@@ -57,7 +56,7 @@ def run_script(path: Path, log_path: Path) -> int | None:
 
 
 def create_case(path: Path) -> object:
-    mark = pytest.mark.xfail(raises=BugShownError, strict=path.stem in DETERMINISTIC_SCRIPTS)
+    mark = pytest.mark.xfail(raises=BugShownError, strict=path.stem not in TIMING_DEPENDENT_SCRIPTS)
     return pytest.param(path, id=path.stem, marks=mark)
 
 
@@ -67,8 +66,6 @@ def test_bug_is_absent(path: Path, tmp_path: Path) -> None:
     output = (tmp_path / "log").read_text(errors="replace")[-2000:]
     if status == 1:
         raise BugShownError(output)
-    if status != 0 and path.stem not in DETERMINISTIC_SCRIPTS:
-        pytest.skip(f"the script did not reach its trigger, with status {status}: {output[-300:]}")
     assert status == 0, output
 
 

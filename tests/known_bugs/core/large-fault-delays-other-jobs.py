@@ -115,7 +115,6 @@ def main(is_control):
         report = cluster.submit_graph(
             create_small_graph(module_line, 60, "unrelated"), timeout_ms=JOB_TIMEOUT_MS
         )
-        print_log(*cluster.list_log_lines("cannot commit")[-1:])
         print_log(
             f"verify exit status = {verify_status} (124 is a timeout), lookup = {lookup_status}, receipt HTTP status = {receipt_status},",
             f"other verify exit statuses = {other_statuses}, unrelated job = {report['state']} with {report['finished_step_count']} of 60 steps",
