@@ -28,6 +28,9 @@ Limiting the wait for other jobs to 5 minutes had failed in `bb58cb4` and `6dda7
 counted as a lost worker, whose backoff kept the step from the others. Now the coordinator keeps the time, and a refusal causes no
 backoff. Among jobs that share a full disk, the largest is blamed after 15 s, whatever other workers say.
 
+Trusting the advertised memory of a node that is down was a mistake, which `a_large_step_waits_for_a_node_that_restarts` caught. The node
+may be restarting with more. A run now takes its memory as unknown until it has answered a call.
+
 ## Results
 
 | case | before | after |
@@ -42,3 +45,5 @@ backoff. Among jobs that share a full disk, the largest is blamed after 15 s, wh
 
 A coordinator that is too busy for steps counts as unavailable, so a step that only it has the memory for fails after a minute.
 Of two jobs that fit alone but stall together, the one with more live values fails.
+
+A run that starts between a node's restart and the commit of its new capacity sees the old one.

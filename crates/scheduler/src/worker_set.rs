@@ -92,7 +92,11 @@ impl WorkerSet {
             (*node, Readiness::Unavailable { since })
         });
         let create_candidate = |(node, readiness)| {
-            let capacity = self.capacities.get(&node).copied().unwrap_or(Resources::UNBOUNDED);
+            let mut capacity = self.capacities.get(&node).copied().unwrap_or(Resources::UNBOUNDED);
+            // It may restart with another `--memory`, and be up before the log has the new value.
+            if let Some((Refusal::Unavailable, _)) = self.refusals.get(&node) {
+                capacity.memory_bytes = u64::MAX;
+            }
             Candidate { node, capacity, readiness }
         };
         present.chain(absent).map(create_candidate).collect()

@@ -74,7 +74,7 @@ fn step_that_fits_on_no_member_is_aborted_after_one_execution() {
         (create_memory_failure(), AbortReason::StepMemory { node: 1, limit_bytes: MEGABYTE }),
         (create_retry(large_write), AbortReason::DiskSpace),
     ] {
-        let mut progress = start_single_step(2, &[SMALL; 3]);
+        let mut progress = start_single_step(2, &[SMALL; 2]);
         assert_eq!(report_and_replan(&mut progress, result), None);
         assert_eq!(find_abort_reason(&progress), Some(expected_reason));
         assert_eq!(progress.placement.dispatcher.now, Duration::ZERO);
@@ -176,4 +176,18 @@ fn full_disk_counts_although_the_worker_has_lost_the_check_by_a_refusal() {
     assert!(progress.request_check(STEP, CheckPurpose::Requested, &[]));
     progress.update_plan();
     assert_abort_after_late_reports(&mut progress, &[20, 21, 40]);
+}
+
+#[test]
+fn worker_that_was_down_is_tried_once_although_it_had_advertised_too_little_memory() {
+    let mut progress = start_single_step(2, &[SMALL; 3]);
+    progress.report_step(0, (STEP, Binding::default()), create_memory_failure());
+    progress.update_plan();
+    assert_eq!(progress.find_wait_reason(), Some(WaitReason::LargerWorker));
+    progress.set_workers(create_workers(3));
+    advertise_capacities(&mut progress, &[SMALL; 3]);
+    wait_for_assignment(&mut progress);
+    assert_eq!(progress.get_assignee(STEP), 2);
+    progress.handle_assignment_reply(2, Ok(WorkerStatus::default()));
+    assert_eq!(report_and_replan(&mut progress, create_memory_failure()), None);
 }
