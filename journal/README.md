@@ -47,6 +47,7 @@ Start with [the main design decisions](design.md). [Assumptions](assumptions.md)
 ## Retention, bills and audits
 
 - [Roots, pins and tombstones](retention.md), which replaced [the first deletion](deletion.md), and [the sweep](sweep.md).
+- [The samples of nested thunks](nested-thunk-samples.md).
 - [Final removals](final-removals.md): fencing tokens, and telling uploads from results after a loss.
 - [Charging each tenant once](billing.md), [refunds](refunds.md), [the waivers that replaced them](waivers.md), and
   [memo hits for each tenant](own-memo-hits.md).

@@ -16,8 +16,8 @@ The node that awaits a thunk keeps its sample in memory, and only the loss of th
 
 The job's note in the control log now lasts until each node that used thunks for one of its steps says that its sample has ended. If
 such a node is down, or its process is younger than the job, those steps are checked, which finds and samples their thunks again. A
-node that takes over the job or its sample does the same from the records. [Deeper thunks](../open-bugs/nested-thunk-sample-is-dropped.md)
-are not covered.
+node that takes over the job or its sample does the same from the records. [Deeper thunks](../nested-thunk-samples.md)
+were covered later.
 
 ## Test
 

@@ -3,7 +3,9 @@
 use crate::types::{GraphChanges, JobError, JobOptions, LiveStatus, Timeline};
 use bytes::Bytes;
 use hashfold_control::Doubts;
-use hashfold_model::{Handle, Hash, JobId, Location, StatementId, StepIndex, StepRecord, TenantId};
+use hashfold_model::{
+    Handle, Hash, JobId, Location, NodeIndex, StatementId, StepIndex, StepRecord, TenantId,
+};
 use hashfold_replication::Grant;
 use hashfold_scheduler::{
     Assignment, ComputationRecord, KnownValue, Loan, PaymentStatus, Refusal, Report, RunContext,
@@ -11,6 +13,7 @@ use hashfold_scheduler::{
 };
 use hashfold_transport::{Lane, Rpc};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::{sync::Arc, time::Duration};
 
 /// The transport fails a call to a stopped or paused peer much sooner.
@@ -261,18 +264,31 @@ pub struct ReviewJob {
 define_rpc!(ReviewJob, 440, Result<(), JobError>);
 
 /// Asks for the sampled checks of the thunks that a job's steps have awaited on the receiver.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct GetThunkSampleStatus {
     pub job: JobId,
-    /// The time since the job began.
-    pub job_age: Duration,
+    pub resampling: Option<RunId>,
+    /// The time since the job or the resampling began.
+    pub sample_age: Duration,
 }
 define_rpc!(GetThunkSampleStatus, 447, ThunkSampleStatus);
 
 #[derive(Serialize, Deserialize)]
 pub enum ThunkSampleStatus {
     Running,
-    Finished,
-    /// The receiver's process is younger than the job.
+    /// With the nodes on which those thunks awaited others.
+    Finished {
+        awaiting_nodes: BTreeSet<NodeIndex>,
+    },
+    /// The receiver's process is younger than `sample_age`.
     Lost,
 }
+
+/// To the node that started `resampling`. The reply tells for each thunk whether this is its first claim.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ClaimResampledThunks {
+    pub job: JobId,
+    pub resampling: RunId,
+    pub thunks: Vec<Hash>,
+}
+define_rpc!(ClaimResampledThunks, 448, Vec<bool>);

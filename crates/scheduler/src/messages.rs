@@ -42,6 +42,8 @@ pub struct RunContext {
     pub is_arbitration: bool,
     /// An earlier run of the job may have executed the steps that this one finds recorded.
     pub is_resumed: bool,
+    /// Set in checks that replace a lost sample of thunks. It names the node that started them.
+    pub resampling: Option<RunId>,
     /// The cluster's suspects when the job's run began. No outcome of the run relies on them.
     pub suspects: Vec<DiskId>,
     /// An enclosing step has [`AssignedStep::requires_bytes`].
@@ -84,6 +86,7 @@ impl RunContext {
             is_check: false,
             is_arbitration: false,
             is_resumed: false,
+            resampling: None,
             suspects: Vec::new(),
             requires_bytes: false,
             requires_whole_costs: false,

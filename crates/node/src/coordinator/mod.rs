@@ -11,6 +11,7 @@ mod records;
 mod sampling;
 mod selections;
 mod settlement;
+mod thunk_samples;
 
 pub(crate) use driver::{RunDriver, RunGoal};
 pub(crate) use lazy_limits::ThunkLimits;
@@ -30,6 +31,7 @@ use hashfold_scheduler::{RunContext, RunId, WorkerCapacity};
 use parking_lot::Mutex;
 use sampling::RunningSamples;
 use std::sync::{Arc, atomic::AtomicU64};
+use thunk_samples::NestedAwaits;
 use tokio::{sync::mpsc, time::Instant};
 
 /// Drives the runs of jobs, awaited thunks and checks.
@@ -45,6 +47,7 @@ pub(crate) struct CoordinatorParts {
     /// Each run that leaves this node no time for steps has a clone.
     dedication: Arc<()>,
     pub samples: RunningSamples,
+    nested_awaits: NestedAwaits,
     pub start_time: Instant,
     limits_table_load_count: AtomicU64,
 }
@@ -66,6 +69,7 @@ impl Coordinator {
             senders: Mutex::default(),
             dedication: Arc::default(),
             samples: RunningSamples::default(),
+            nested_awaits: NestedAwaits::default(),
             start_time: Instant::now(),
             limits_table_load_count: AtomicU64::new(0),
         });

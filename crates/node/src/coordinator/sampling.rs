@@ -2,18 +2,14 @@
 //!
 //! A job with a sample notes that in the control log with its `Finish`. If its coordinator then
 //! stops, the sample is drawn again from the job's records.
-//!
-//! A run-time thunk is sampled by the node that awaited it, and the note lasts until those nodes have
-//! finished. If one stops, its awaiting steps are checked, since only executing them finds the thunks.
 
+use super::thunk_samples::StepGroups;
 use super::{Coordinator, RunDriver, RunGoal};
-use crate::rpc::{CALL_TIMEOUT, GetThunkSampleStatus, ThunkSampleStatus};
 use futures::{FutureExt, future::join_all};
 use hashfold_control::{Command, ReviewCommand};
-use hashfold_model::{JobId, Map, NodeIndex, Set};
+use hashfold_model::{JobId, Map, Set};
 use hashfold_scheduler::{CheckPurpose, Progress, RunContext};
 use parking_lot::Mutex;
-use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -50,7 +46,7 @@ impl RunningSamples {
         self.0.lock().get(&job).is_some_and(|registration| registration.strong_count() > 0)
     }
 
-    fn has_thunk_sample(&self, job: JobId) -> bool {
+    pub(super) fn has_thunk_sample(&self, job: JobId) -> bool {
         let checks = self.0.lock().get(&job).and_then(Weak::upgrade);
         checks.is_some_and(|checks| Arc::strong_count(&checks.thunk_sample_token) > 1)
     }
@@ -63,18 +59,6 @@ impl RunningSamples {
 }
 
 impl Coordinator {
-    pub(crate) fn register_sample_handler(&self) {
-        self.register(|coordinator, _, GetThunkSampleStatus { job, job_age }| async move {
-            if coordinator.start_time.elapsed() < job_age {
-                ThunkSampleStatus::Lost
-            } else if coordinator.samples.has_thunk_sample(job) {
-                ThunkSampleStatus::Running
-            } else {
-                ThunkSampleStatus::Finished
-            }
-        });
-    }
-
     /// The command that goes with the `Finish` of the run's job, if this node has checks to do for it.
     pub(crate) fn create_sample_command(&self, progress: &Progress) -> Option<Command> {
         let job = progress.context().job;
@@ -89,17 +73,27 @@ impl Coordinator {
         let (mut steps, context) = (progress.sample_executed_steps(), progress.context());
         let is_noted_job =
             || context.depth == 0 && !context.is_check && self.control.is_job_sampled(context.job);
-        let monitoring = self.monitor_thunk_samples(progress, run_start_time, None);
+        let monitoring = match context.is_described() {
+            true => {
+                self.monitor_thunk_samples(progress, run_start_time, None).map(FutureExt::boxed)
+            }
+            false => self.follow_awaiting_thunks(progress).map(FutureExt::boxed),
+        };
         if steps.is_empty() && monitoring.is_none() && !is_noted_job() {
             return;
         }
         let (coordinator, job) = (self.clone(), context.job);
         let registration = self.samples.register_job(job);
         registration.covers_note.fetch_or(context.depth == 0 && !context.is_check, Relaxed);
-        // A resumed sample replaces checks that may have stopped.
+        // A resumed sample replaces checks that may have stopped. A resampling repeats each once, and
+        // checks its awaiting thunks itself.
+        let salt = context.resampling.map(|id| id.serial);
+        let groups = salt.map(|_| progress.group_awaiting_steps()).unwrap_or_default();
+        let awaiting_steps = Set::from_iter(groups.into_values().flatten());
         steps.retain(|step| {
-            registration.key_prefixes.lock().insert(progress.get_key_prefix(*step))
-                || context.is_resumed
+            let prefix = progress.get_key_prefix(*step) ^ salt.unwrap_or(0);
+            let is_new = registration.key_prefixes.lock().insert(prefix);
+            (is_new || context.is_resumed && salt.is_none()) && !awaiting_steps.contains(step)
         });
         let step_count = progress.graph().step_count();
         let checks = self.run_in_place(step_count, || progress.fork_for_checks(steps));
@@ -109,67 +103,6 @@ impl Coordinator {
             drop(token);
             coordinator.release_sample(job, registration).await;
         });
-    }
-
-    /// The future waits for the nodes that sample the run's thunks, and replaces those that stop.
-    pub(crate) fn monitor_thunk_samples(
-        &self,
-        progress: &Progress,
-        run_start_time: Instant,
-        stopped_node: Option<NodeIndex>,
-    ) -> Option<impl Future<Output = ()> + use<>> {
-        let groups = progress.group_awaiting_steps();
-        let steps = BTreeSet::from_iter(groups.values().flatten().copied());
-        steps.first()?;
-        let step_count = progress.graph().step_count();
-        let fork = || progress.fork_for_resampling(steps.into_iter().collect());
-        let (coordinator, inputs) = (self.clone(), self.run_in_place(step_count, fork));
-        let RunContext { job, is_resumed, .. } = *progress.context();
-        // Only the wall clock spans the job's earlier runs.
-        let entry = is_resumed.then(|| self.control.get_job(job).ok().flatten()).flatten();
-        let age_ms =
-            entry.map_or(0, |e| self.read_clock_ms().saturating_sub(e.spec.submitted_at_ms));
-        let initial_age = Duration::from_millis(age_ms).saturating_sub(run_start_time.elapsed());
-        let get_job_age = move || initial_age + run_start_time.elapsed();
-        Some(async move {
-            let mut groups = groups;
-            loop {
-                let queries =
-                    groups.keys().map(|n| coordinator.query_thunk_sample(*n, job, get_job_age()));
-                let statuses = join_all(Vec::from_iter(queries)).await;
-                let mut lost_steps = BTreeSet::new();
-                for ((node, steps), status) in std::mem::take(&mut groups).into_iter().zip(statuses)
-                {
-                    match status {
-                        _ if stopped_node == Some(node) => lost_steps.extend(steps),
-                        ThunkSampleStatus::Running => _ = groups.insert(node, steps),
-                        ThunkSampleStatus::Finished => {}
-                        ThunkSampleStatus::Lost => lost_steps.extend(steps),
-                    }
-                }
-                if !lost_steps.is_empty() {
-                    let fork = || inputs.fork_for_resampling(lost_steps.into_iter().collect());
-                    coordinator.check_outputs(coordinator.run_in_place(step_count, fork)).await;
-                }
-                if groups.is_empty() {
-                    return;
-                }
-                tokio::time::sleep(ABANDONMENT_CHECK_INTERVAL).await;
-            }
-        })
-    }
-
-    async fn query_thunk_sample(
-        &self,
-        node: NodeIndex,
-        job: JobId,
-        job_age: Duration,
-    ) -> ThunkSampleStatus {
-        if !self.get_view().is_up(node) {
-            return ThunkSampleStatus::Lost;
-        }
-        let call = self.transport.call(node, GetThunkSampleStatus { job, job_age }, CALL_TIMEOUT);
-        call.await.unwrap_or(ThunkSampleStatus::Running)
     }
 
     /// Notes the job in the control log, so that its faults are arbitrated even if this node stops.
@@ -213,14 +146,23 @@ impl Coordinator {
         progress.has_lost_run_time_input() || progress.is_waiting_for_objects() && is_released()
     }
 
-    pub(crate) async fn check_outputs(&self, progress: Progress) {
-        if let Some(remainder) = self.run_checks(progress, CheckPurpose::Sampled).await {
-            self.run_checks(remainder, CheckPurpose::Requested).await;
+    /// Returns the outputs by the node that checked them.
+    pub(crate) async fn check_outputs(&self, progress: Progress) -> StepGroups {
+        let mut groups = StepGroups::new();
+        if let Some(remainder) = self.run_checks(progress, CheckPurpose::Sampled, &mut groups).await
+        {
+            self.run_checks(remainder, CheckPurpose::Requested, &mut groups).await;
         }
+        groups
     }
 
     /// Checks the outputs of `progress`. Returns the sampled checks that have timed out, if any.
-    async fn run_checks(&self, progress: Progress, purpose: CheckPurpose) -> Option<Progress> {
+    async fn run_checks(
+        &self,
+        progress: Progress,
+        purpose: CheckPurpose,
+        checked_steps: &mut StepGroups,
+    ) -> Option<Progress> {
         let mut driver = RunDriver::new(self, progress, RunGoal::Evaluate);
         for step in driver.progress.outputs().to_vec() {
             driver.progress.request_check(step, purpose, &[]);
@@ -233,6 +175,11 @@ impl Coordinator {
         driver.flush_records().await;
         driver.apply_faults();
         self.announce_faults(&mut driver.progress).await;
+        for step in driver.progress.outputs() {
+            if let Some((witness, _)) = driver.progress.find_check_outcome(*step) {
+                checked_steps.entry(witness.executor).or_default().push(*step);
+            }
+        }
         let (progress, steps) = (&driver.progress, driver.progress.list_pending_checks());
         let fork = || progress.fork_for_checks(steps);
         is_overdue.then(|| self.run_in_place(progress.graph().step_count(), fork))

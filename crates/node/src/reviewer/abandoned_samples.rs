@@ -17,6 +17,7 @@ impl Reviewer {
         let mut previous_idle_jobs = Set::default();
         loop {
             tokio::time::sleep(ABANDONMENT_CHECK_INTERVAL).await;
+            self.coordinator.prune_nested_awaits();
             let running_jobs = self.coordinator.samples.list_jobs();
             let mut idle_jobs = self.control.list_sampled_jobs();
             idle_jobs.retain(|job| {

@@ -5,6 +5,7 @@ use crate::doubts::{wait_for_faults, wait_until};
 use crate::faulty_engine::{set_corruption, set_refusal, start_faulty_cluster};
 use crate::harness::{Cluster, TENANT, create_step, parse_graph};
 use crate::recording_engine::RecordingEngine;
+use crate::recursion::{create_fibonacci_step, upload_fibonacci};
 use hashfold_control::{Command, ReviewCommand};
 use hashfold_model::{CodeVariant, Kind};
 use hashfold_node::{DeletionStatus, JobOptions, JobState};
@@ -146,9 +147,26 @@ async fn thunks_that_a_stopped_worker_awaited_are_still_sampled() {
     assert_thunks_are_checked_after_crash(1, true).await;
 }
 
-/// See `journal/open-bugs/nested-thunk-sample-is-dropped.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "sampled checks are dropped")]
 async fn thunks_that_another_thunk_awaited_on_a_stopped_worker_are_still_sampled() {
     assert_thunks_are_checked_after_crash(2, false).await;
+    assert_thunks_are_checked_after_crash(4, true).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_recursion_is_sampled_again_in_linear_time_whichever_node_stops() {
+    for stopped_node in 0..5 {
+        let (mut cluster, engines) = start_faulty_cluster(|options| options.check_rate = 1.0).await;
+        set_refusal(&engines, |request| request.code != CodeVariant::Shared);
+        let lines = [upload_fibonacci(&mut cluster, false).await, create_fibonacci_step(20)];
+        let job = cluster.run_checked(&lines).await.status.job;
+        wait_until(|| cluster.nodes.values().all(|node| node.control().is_job_sampled(job))).await;
+        cluster.crash_node(stopped_node);
+        set_refusal(&engines, |_| false);
+        wait_until(|| !cluster.get_gateway().control().is_job_sampled(job)).await;
+        let commands = engines.iter().flat_map(|e| e.checked_commands.lock().unwrap().clone());
+        let commands = Vec::from_iter(commands);
+        assert!(commands.len() < 6 * 21, "{} checks of 21 thunks", commands.len());
+        assert_eq!(BTreeSet::from_iter(commands).len(), 21, "stopped_node = {stopped_node}");
+    }
 }

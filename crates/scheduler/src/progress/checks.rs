@@ -2,7 +2,7 @@
 
 use super::Progress;
 use super::verification::{CheckPurpose, CheckResult};
-use crate::{FinishedStep, RunContext};
+use crate::{FinishedStep, RunContext, RunId};
 use hashfold_model::{NodeIndex, StepIndex};
 
 impl Progress {
@@ -59,10 +59,11 @@ impl Progress {
         fork
     }
 
-    /// Like [`Self::fork_for_checks`], for checks that sample their steps' thunks again.
-    pub fn fork_for_resampling(&self, outputs: Vec<StepIndex>) -> Self {
+    /// Like [`Self::fork_for_checks`], for checks that sample their steps' thunks again, at any depth.
+    pub fn fork_for_resampling(&self, outputs: Vec<StepIndex>, resampling: RunId) -> Self {
         let mut fork = self.fork_for_checks(outputs);
         fork.dependencies.context.is_resumed = true;
+        fork.dependencies.context.resampling = Some(resampling);
         fork
     }
 
@@ -74,6 +75,7 @@ impl Progress {
             is_check: true,
             // The checks of a resumed sample find the thunks whose own sample was lost.
             is_resumed: is_check && is_resumed && depth == 0,
+            resampling: None,
             executes_twice: false,
             budget: None,
             payer: None,

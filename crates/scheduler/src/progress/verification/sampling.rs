@@ -1,8 +1,8 @@
 //! Chooses the executions to check, and starts a run of checks from what another run has settled.
 
 use super::Verification;
-use crate::FinishedStep;
 use crate::progress::dependencies::{Dependencies, RecordSummary};
+use crate::{FinishedStep, RunContext};
 use hashfold_model::{NodeIndex, Operation, StepIndex, Witness};
 use std::collections::BTreeMap;
 
@@ -43,7 +43,6 @@ impl Verification {
         witness: Option<Witness>,
     ) {
         if let Some(witness) = witness.filter(|witness| !witness.is_self_contained)
-            && dependencies.context.is_described()
             && self.sampling_threshold > 0
         {
             self.awaiting_steps.push((witness.executor, step));
@@ -79,8 +78,12 @@ impl Verification {
                 || dependencies.context.is_resumed;
             self.set_sampled(step, is_candidate);
         }
-        if !dependencies.context.is_check {
-            self.record_awaiting_step(dependencies, step, finished.witness);
+        let RunContext { is_check, resampling, depth, .. } = dependencies.context;
+        if !is_check || resampling.is_some() {
+            // A worker's memo hit does not show whether the execution awaited thunks.
+            let may_hide_thunks = depth > 0 && (finished.is_unchecked_hit || resampling.is_some());
+            let hit_witness = dependencies.steps[step].witness.filter(|_| may_hide_thunks);
+            self.record_awaiting_step(dependencies, step, finished.witness.or(hit_witness));
         }
     }
 
@@ -97,7 +100,8 @@ impl Verification {
             self.set_sampled(step, is_candidate);
         }
         // A job pays for its own executions only when it ends.
-        if dependencies.context.is_resumed && (dependencies.context.is_check || !record.is_paid) {
+        let RunContext { is_check, is_resumed, depth, .. } = dependencies.context;
+        if (is_resumed || depth > 0 && !is_check) && (is_check || !record.is_paid) {
             self.record_awaiting_step(dependencies, step, record.witness);
         }
     }
