@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use hashfold_model::{Handle, Object, Position, TenantId};
 use hashfold_node::Uploader;
-use hashfold_replication::{ExpectedBlob, LocateError, QuotaError, UploadContents};
+use hashfold_replication::{ExpectedBlob, QuotaError, UploadContents};
 use std::{io, pin::pin};
 
 fn convert_quota_error(error: QuotaError) -> ApiError {
@@ -70,10 +70,8 @@ impl GatewayState {
             hasher.update(&chunk);
         }
         let hash = hasher.finalize().into();
-        let location = match retention.locate_current_objects(tenant, &[hash]).await.remove(0) {
-            Ok(location) => location,
-            Err(LocateError::NotFound) => return Err(refusal),
-            Err(error) => return Err(ApiError::from_unavailability(format!("{hash}: {error}"))),
+        let Some(location) = self.locate_objects(tenant, &[hash]).await?.remove(0) else {
+            return Err(refusal);
         };
         let upload = retention.upload_stored_blob(uploader, location);
         let running =

@@ -33,7 +33,7 @@ pub use maintenance::{HealthReport, HealthSurvey, Maintenance};
 pub use options::NodeOptions;
 pub use retention::{DeletionStatus, Retention, Uploader};
 pub use services::{Services, StartError};
-pub use storage::Storage;
+pub use storage::{AbsenceProof, ObjectStatus, Storage};
 pub use types::{
     Answer, AnswerStatus, Estimate, FailureKind, FailureKinds, GraphChanges, JobError, JobOptions,
     JobReport, JobState, JobStatus, NodeTotals, ProcedureUsage, Timeline, TimelineSample,

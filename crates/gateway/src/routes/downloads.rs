@@ -12,6 +12,7 @@ use hashfold_client::api::{
     DownloadEntry, ErrorCode, MAX_BATCHED_BLOB_BYTES, ObjectRecord, binary,
 };
 use hashfold_model::{Handle, Hash, Kind, Location, Object, TenantId, Tree};
+use hashfold_node::ObjectStatus;
 use hashfold_replication::{LocateError, Missing, TransferMeter};
 use hashfold_store::CHUNK_BYTES;
 use serde::Deserialize;
@@ -32,20 +33,34 @@ fn is_large(handle: Handle) -> bool {
     handle.kind == Kind::Blob && handle.size > MAX_BATCHED_BLOB_BYTES
 }
 
+fn convert_status(status: ObjectStatus, hash: &Hash) -> Result<Option<Location>> {
+    match status {
+        ObjectStatus::Readable(location) => Ok(Some(location)),
+        ObjectStatus::Absent(_) => Ok(None),
+        ObjectStatus::Unreachable => Err(ApiError::from_unavailability(format!(
+            "object {hash}: {}",
+            LocateError::Unavailable
+        ))),
+        ObjectStatus::Lost => {
+            let message = format!("object {hash} was never stored, or was lost with three disks");
+            Err(ApiError::new(ErrorCode::Lost, message))
+        }
+    }
+}
+
 impl GatewayState {
-    /// `None` is an object that does not exist or is not granted to `tenant`.
-    pub(super) async fn locate_objects(
+    /// `None` is an object that `tenant` would have to upload, because it is absent or lost.
+    pub(crate) async fn locate_objects(
         &self,
         tenant: TenantId,
         hashes: &[Hash],
     ) -> Result<Vec<Option<Location>>> {
-        let results = self.node.retention.locate_current_objects(tenant, hashes).await;
-        let convert_result = |(result, hash)| match result {
-            Ok(location) => Ok(Some(location)),
-            Err(LocateError::NotFound) => Ok(None),
-            Err(error) => Err(ApiError::from_unavailability(format!("object {hash}: {error}"))),
+        let statuses = self.node.storage.locate_current_objects(tenant, hashes).await;
+        let convert_item = |(status, hash)| match status {
+            ObjectStatus::Lost => Ok(None),
+            status => convert_status(status, hash),
         };
-        results.into_iter().zip(hashes).map(convert_result).collect()
+        statuses.into_iter().zip(hashes).map(convert_item).collect()
     }
 
     /// Like [`Self::locate_objects`], but an object whose record may be lost is an error.
@@ -54,14 +69,12 @@ impl GatewayState {
         tenant: TenantId,
         hashes: &[Hash],
     ) -> Result<Vec<Option<Location>>> {
-        let locations = self.locate_objects(tenant, hashes).await?;
-        let unknown = hashes.iter().zip(&locations).filter(|(_, location)| location.is_none());
-        let unknown_hashes = unknown.map(|(hash, _)| *hash).collect();
-        if let Some(hash) = self.node.storage.find_lost_grant(tenant, unknown_hashes).await {
-            let message = format!("object {hash} was never stored, or was lost with three disks");
-            return Err(ApiError::new(ErrorCode::Lost, message));
-        }
-        Ok(locations)
+        let statuses = self.node.storage.locate_current_objects(tenant, hashes).await;
+        statuses
+            .into_iter()
+            .zip(hashes)
+            .map(|(status, hash)| convert_status(status, hash))
+            .collect()
     }
 
     pub(crate) async fn explain_missing_object(

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use hashfold_client::api::{ObjectRecord, UploadEntry, binary};
 use hashfold_model::{ClusterView, Hash, Kind, Object, Position, TenantId};
 use hashfold_node::Uploader;
-use hashfold_replication::{ExpectedBlob, LocateError, StoreError};
+use hashfold_replication::{ExpectedBlob, StoreError};
 use http_body::Body as _;
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -183,13 +183,12 @@ async fn protect_objects(gateway: State<Gateway>, request: SubmittedBody) -> Res
             gateway.options.max_batch_bytes / size_of::<Hash>(),
         )
         .await?;
-    let results = gateway.node.retention.locate_current_objects(request.tenant, &hashes).await;
+    let results = gateway.locate_objects(request.tenant, &hashes).await?;
     let (mut locations, mut unknown_hashes) = (Vec::new(), Vec::new());
     for (hash, result) in hashes.into_iter().zip(results) {
         match result {
-            Ok(location) => locations.push(location),
-            Err(LocateError::NotFound) => unknown_hashes.push(hash),
-            Err(error) => return Err(ApiError::from_unavailability(format!("{hash}: {error}"))),
+            Some(location) => locations.push(location),
+            None => unknown_hashes.push(hash),
         }
     }
     if !unknown_hashes.is_empty() {

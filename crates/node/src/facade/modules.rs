@@ -2,6 +2,7 @@
 
 use crate::Node;
 use crate::rpc::LoadModules;
+use crate::storage::ObjectStatus;
 use crate::worker::compute_compile_timeout;
 use futures::{StreamExt, future::join_all, stream};
 use hashfold_model::{Hash, Location, TenantId};
@@ -12,8 +13,12 @@ impl Node {
     /// Returns once the reachable workers have the code of those of `hashes` that are valid modules
     /// of the tenant, or have failed to get it.
     pub async fn distribute_modules(&self, tenant: TenantId, hashes: &[Hash]) {
-        let locations =
-            self.retention.locate_current_objects(tenant, hashes).await.into_iter().flatten();
+        let locations = self
+            .storage
+            .locate_current_objects(tenant, hashes)
+            .await
+            .into_iter()
+            .filter_map(ObjectStatus::into_readable);
         let compilations =
             locations.map(|module| self.worker.precompile_module(tenant, module, true));
         let modules: Vec<Location> = join_all(compilations).await.into_iter().flatten().collect();

@@ -11,9 +11,7 @@ use hashfold_model::{
     Handle, Hash, Kind, Location, MODULE_HEADER, NodeList, Object, Position, Set, TenantId, Tree,
     TreeEntry,
 };
-use hashfold_replication::{
-    ExpectedBlob, Grant, GrantState, GrantedObject, LocateError, StoreError,
-};
+use hashfold_replication::{ExpectedBlob, Grant, GrantState, GrantedObject, StoreError};
 
 /// Bounds a log entry.
 const MAX_ENTRY_HASH_COUNT: usize = 65_536;
@@ -433,20 +431,5 @@ impl Retention {
             }
         }
         Err(create_contention_error())
-    }
-
-    /// Like [`Self::locate_or_restore_objects`], but never finds an object whose removal was confirmed.
-    pub async fn locate_current_objects(
-        &self,
-        tenant: TenantId,
-        hashes: &[Hash],
-    ) -> Vec<Result<Location, LocateError>> {
-        let epoch = self.get_closed_epoch(tenant);
-        let locating = self.storage.locate_or_restore_objects(tenant, hashes);
-        match tokio::join!(biased; locating, self.read_removal_epoch(tenant)) {
-            (results, Ok(current_epoch)) if current_epoch == epoch => results,
-            (_, Ok(_)) => self.storage.locate_or_restore_objects(tenant, hashes).await,
-            (_, Err(_)) => vec![Err(LocateError::Unavailable); hashes.len()],
-        }
     }
 }

@@ -1,7 +1,7 @@
 //! Tells whether a tenant's object is readable, unreachable, lost or absent.
 
 use super::Storage;
-use hashfold_model::{Hash, Location, TenantId};
+use hashfold_model::{Hash, Location, Set, TenantId};
 use hashfold_replication::{GrantedObject, LocateError};
 
 /// What the records show of an object of one tenant.
@@ -31,6 +31,13 @@ impl<T> ObjectStatus<T> {
         }
     }
 
+    pub fn into_readable(self) -> Option<T> {
+        match self {
+            Self::Readable(object) => Some(object),
+            _ => None,
+        }
+    }
+
     pub fn map<U>(&self, convert: impl FnOnce(&T) -> U) -> ObjectStatus<U> {
         match self {
             Self::Readable(object) => ObjectStatus::Readable(convert(object)),
@@ -55,7 +62,44 @@ impl Storage {
         hashes.iter().zip(results).map(create_status).collect()
     }
 
+    /// The status that a client gets for each of `hashes`, after any restoration. An object whose removal
+    /// was confirmed is absent, and so is one whose loss the operator has acknowledged. The answer
+    /// does not depend on other tenants' objects.
+    pub async fn locate_current_objects(
+        &self,
+        tenant: TenantId,
+        hashes: &[Hash],
+    ) -> Vec<ObjectStatus> {
+        let (epoch, barrier) =
+            (self.get_closed_epoch(tenant), self.control.wait_for_read_barrier());
+        let results = match tokio::join!(biased; self.locate_or_restore_objects(tenant, hashes), barrier)
+        {
+            (results, Ok(())) if self.get_closed_epoch(tenant) == epoch => results,
+            (_, Ok(())) => self.locate_or_restore_objects(tenant, hashes).await,
+            (_, Err(_)) => return vec![ObjectStatus::Unreachable; hashes.len()],
+        };
+        let misses = hashes.iter().zip(&results).filter(|(_, r)| **r == Err(LocateError::NotFound));
+        let lost_hashes =
+            self.find_lost_grants(tenant, misses.map(|(hash, _)| *hash).collect()).await;
+        let create_status =
+            |(hash, result)| ObjectStatus::from_result(result, || lost_hashes.contains(hash));
+        hashes.iter().zip(results).map(create_status).collect()
+    }
+
+    /// Those of `hashes`, which have no grant, that may have had one before an unacknowledged loss.
+    async fn find_lost_grants(&self, tenant: TenantId, mut hashes: Vec<Hash>) -> Set<Hash> {
+        let losses = hashes.first().and_then(|_| self.maintenance.find_losses());
+        let Some(losses) = losses.filter(|losses| losses.count_unacknowledged_segments() > 0)
+        else {
+            return Set::default();
+        };
+        hashes.retain(|hash| losses.was_lost(hash.get_prefix()));
+        let deleted_hashes = self.replication.find_deleted_objects(tenant, &hashes).await;
+        hashes.into_iter().filter(|hash| !deleted_hashes.contains(hash)).collect()
+    }
+
     /// Locates objects of `tenant`, first restoring those whose record or replicas are unreachable.
+    /// `NotFound` includes a lost object, so use it only where both must be stored again.
     pub async fn locate_or_restore_objects(
         &self,
         tenant: TenantId,

@@ -31,17 +31,6 @@ impl Storage {
         lost_hashes
     }
 
-    /// One of `hashes`, for which `tenant` has no grant, that may have been stored before a loss
-    /// that the operator has not acknowledged. It does not depend on other tenants' objects.
-    pub async fn find_lost_grant(&self, tenant: TenantId, mut hashes: Vec<Hash>) -> Option<Hash> {
-        hashes.first()?;
-        let losses =
-            self.maintenance.find_losses().filter(|l| l.count_unacknowledged_segments() > 0)?;
-        hashes.retain(|hash| losses.was_lost(hash.get_prefix()));
-        let deleted_hashes = self.replication.find_deleted_objects(tenant, &hashes).await;
-        hashes.into_iter().find(|hash| !deleted_hashes.contains(hash))
-    }
-
     /// Those of `hashes` that are lost although `job` has tried to restore them. The packs of an
     /// accepted job decode sooner or later, so it has none.
     pub(crate) async fn find_unrecoverable_objects(

@@ -13,7 +13,7 @@ mod restore;
 mod version_1_deletions;
 
 pub(crate) use attachments::Description;
-pub use locate::ObjectStatus;
+pub use locate::{AbsenceProof, ObjectStatus};
 
 use crate::component::{Component, deref_to_services};
 use crate::maintenance::Maintenance;

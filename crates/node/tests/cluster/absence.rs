@@ -4,8 +4,7 @@ use crate::deletion::{count_copies, is_readable, put_objects, wait_until};
 use crate::harness::{Cluster, TENANT, create_step, parse_graph};
 use hashfold_control::Command;
 use hashfold_model::{Hash, NodeIndex, Object, REPLICA_COUNT};
-use hashfold_node::{JobError, JobOptions, extract_ancestry};
-use hashfold_replication::LocateError;
+use hashfold_node::{JobError, JobOptions, ObjectStatus, extract_ancestry};
 use serde_json::Value;
 use std::time::Duration;
 use tokio::time::sleep;
@@ -159,6 +158,6 @@ async fn a_drained_node_that_is_removed_while_it_is_down_has_lost_nothing() {
     stop_nodes(&mut cluster, &[4, 5, 6]).await;
     control.propose(Command::Remove { node: 6 }).await.unwrap();
     wait_until("the node is removed", || view.borrow().find_member(6).is_none()).await;
-    let results = node.retention.locate_current_objects(TENANT, &[Hash::default()]).await;
-    assert_eq!(results, [Err(LocateError::NotFound)]);
+    let results = node.storage.locate_current_objects(TENANT, &[Hash::default()]).await;
+    assert!(matches!(results[..], [ObjectStatus::Absent(_)]), "{results:?}");
 }

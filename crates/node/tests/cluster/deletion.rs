@@ -4,7 +4,7 @@ use crate::harness::{Cluster, TENANT, create_step, parse_graph};
 use futures::future::join_all;
 use hashfold_control::{Command, Quotas};
 use hashfold_model::{Hash, JobId, Object, Tree, TreeEntry};
-use hashfold_node::{DeletionStatus, JobError, JobOptions, Node};
+use hashfold_node::{DeletionStatus, JobError, JobOptions, Node, ObjectStatus};
 use hashfold_replication::{LocateError, StoreError};
 use serde_json::{Value, json};
 use std::time::Duration;
@@ -32,9 +32,11 @@ pub async fn delete_object(node: &Node, hash: Hash) -> DeletionStatus {
 }
 
 pub async fn is_readable(node: &Node, hash: Hash) -> bool {
-    match node.retention.locate_current_objects(TENANT, &[hash]).await.remove(0) {
-        Ok(location) => node.storage.fetch_or_restore_objects(TENANT, &[location]).await.is_ok(),
-        Err(_) => false,
+    match node.storage.locate_current_objects(TENANT, &[hash]).await.remove(0) {
+        ObjectStatus::Readable(location) => {
+            node.storage.fetch_or_restore_objects(TENANT, &[location]).await.is_ok()
+        }
+        _ => false,
     }
 }
 
@@ -271,7 +273,11 @@ async fn a_node_that_missed_a_deletion_neither_serves_the_object_nor_skips_its_u
 
     let node = &cluster.nodes[&4];
     assert!(
-        node.retention.locate_current_objects(TENANT, &hashes).await.iter().all(Result::is_err)
+        node.storage
+            .locate_current_objects(TENANT, &hashes)
+            .await
+            .iter()
+            .all(|status| matches!(status, ObjectStatus::Absent(_)))
     );
     assert!(node.retention.find_uploaded_objects(TENANT, &hashes, false).await.unwrap().is_empty());
 }

@@ -79,8 +79,8 @@ async fn protected_objects_survive_a_minority_unless_they_are_deleted() {
     let mut cluster = Cluster::start(7).await;
     let node = cluster.get_gateway().clone();
     let hashes = upload_blobs(&cluster, &Grant::for_upload(TENANT, 0)).await;
-    let locations = node.retention.locate_current_objects(TENANT, &hashes).await;
-    let locations = locations.into_iter().map(Result::unwrap).collect();
+    let locations = node.storage.locate_current_objects(TENANT, &hashes).await;
+    let locations = locations.into_iter().map(|status| status.into_readable().unwrap()).collect();
     node.archive().protect_objects(TENANT, locations).await.unwrap();
     let (deleted, kept) = hashes.split_at(hashes.len() / 2);
     node.retention.delete_uploads(TENANT, deleted.to_vec(), false, None).await.unwrap();

@@ -141,7 +141,14 @@ async fn conversion_resumes_after_a_power_loss_in_each_phase() {
         assert!(matches!(delete_blob(tenant, module).await, DeletionStatus::UsedByJob(_)));
         let tree_entry = Kind::Blob.hash_bytes(format!("{name} b").as_bytes());
         assert_ne!(delete_blob(tenant, tree_entry).await, DeletionStatus::Deleted);
-        assert!(node.retention.locate_current_objects(tenant, &[tree_entry]).await[0].is_ok());
+        assert!(
+            node.storage
+                .locate_current_objects(tenant, &[tree_entry])
+                .await
+                .remove(0)
+                .into_readable()
+                .is_some()
+        );
 
         let price = node.control().get_tenant(tenant).unwrap().totals.price;
         let queries = expected["queries"].as_array().unwrap().iter();

@@ -4,7 +4,7 @@ use super::{Client, Result, describe_error};
 use crate::dataset::Upload;
 use bytes::Bytes;
 use hashfold_model::{Handle, Hash, Kind, Location, Object, Position, Set, TenantId, Tree};
-use hashfold_node::{Node, Uploader};
+use hashfold_node::{Node, ObjectStatus, Uploader};
 use hashfold_replication::{LocateError, StoreError, TransferMeter};
 
 const MAX_UPLOAD_ATTEMPT_COUNT: usize = 4;
@@ -173,12 +173,13 @@ impl Client {
             let checker = checker.clone();
             async move {
                 let start = checker.advance_time();
-                let location =
-                    node.retention.locate_current_objects(tenant, &[hash]).await.remove(0);
+                let location = node.storage.locate_current_objects(tenant, &[hash]).await.remove(0);
                 let object = match location {
-                    Err(LocateError::NotFound) => None,
-                    location => {
-                        let location = location.map_err(describe_error)?;
+                    ObjectStatus::Absent(_) | ObjectStatus::Lost => None,
+                    ObjectStatus::Unreachable => {
+                        return Err(describe_error(LocateError::Unavailable));
+                    }
+                    ObjectStatus::Readable(location) => {
                         let (handle, bytes) =
                             (location.handle, download_object(&node, location).await?);
                         checker.check_bytes(
@@ -216,14 +217,20 @@ impl Client {
             let (checker, hashes) = (checker.clone(), hashes.clone());
             async move {
                 let start = checker.advance_time();
-                let locations = node.retention.locate_current_objects(tenant, &hashes).await;
+                let locations = node.storage.locate_current_objects(tenant, &hashes).await;
                 let mut result = Ok(());
                 for (hash, location) in hashes.into_iter().zip(locations) {
                     match location {
-                        Err(error @ LocateError::Unavailable) => {
-                            result = Err(format!("object {hash}: {error}"));
+                        ObjectStatus::Unreachable => {
+                            result = Err(format!("object {hash}: {}", LocateError::Unavailable));
                         }
-                        _ => checker.check_read("a read", tenant, hash, start, location.is_ok()),
+                        _ => checker.check_read(
+                            "a read",
+                            tenant,
+                            hash,
+                            start,
+                            location.into_readable().is_some(),
+                        ),
                     }
                 }
                 result
