@@ -24,3 +24,7 @@ is monitored like the first sample.
 Without a failure, a job sends one more request to each node that executed only thunks. After one, the lists do not say which subtree was
 on the stopped node, so every awaiting thunk beneath the affected steps is executed once more, in idle slots. Other thunks are sampled at
 the usual rate. A job on thousands of nodes may see a failure during each resampling, so there are at most three.
+
+The first version also sampled a thunk each time that a resampling met it. At a check rate of 1, a Fibonacci recursion of 21 thunks then
+took 818 attempts after its node had stopped. With one sample for each node and resampling it takes 293, which includes computing the lost
+values again, against 61 without a failure. For 11 and 31 thunks it takes 142 and 486.

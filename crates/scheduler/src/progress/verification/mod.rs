@@ -60,7 +60,7 @@ pub(super) struct Verification {
     seed: u64,
     /// The sampled steps that this run executed, or that a stopped run may not have checked.
     sampled_steps: Set<StepIndex>,
-    /// The described steps that used run-time thunks in this job, each after the node that samples those.
+    /// The steps that used run-time thunks in this job, each after the node that samples those.
     awaiting_steps: Vec<(NodeIndex, StepIndex)>,
 }
 

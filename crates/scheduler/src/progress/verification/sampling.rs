@@ -36,12 +36,7 @@ impl Verification {
         }
     }
 
-    pub fn record_awaiting_step(
-        &mut self,
-        dependencies: &Dependencies,
-        step: StepIndex,
-        witness: Option<Witness>,
-    ) {
+    pub fn record_awaiting_step(&mut self, step: StepIndex, witness: Option<Witness>) {
         if let Some(witness) = witness.filter(|witness| !witness.is_self_contained)
             && self.sampling_threshold > 0
         {
@@ -83,7 +78,7 @@ impl Verification {
             // A worker's memo hit does not show whether the execution awaited thunks.
             let may_hide_thunks = depth > 0 && (finished.is_unchecked_hit || resampling.is_some());
             let hit_witness = dependencies.steps[step].witness.filter(|_| may_hide_thunks);
-            self.record_awaiting_step(dependencies, step, finished.witness.or(hit_witness));
+            self.record_awaiting_step(step, finished.witness.or(hit_witness));
         }
     }
 
@@ -102,7 +97,7 @@ impl Verification {
         // A job pays for its own executions only when it ends.
         let RunContext { is_check, is_resumed, depth, .. } = dependencies.context;
         if (is_resumed || depth > 0 && !is_check) && (is_check || !record.is_paid) {
-            self.record_awaiting_step(dependencies, step, record.witness);
+            self.record_awaiting_step(step, record.witness);
         }
     }
 
