@@ -38,7 +38,8 @@ Start with [the main design decisions](design.md). [Assumptions](assumptions.md)
 
 - [The control log](control-log.md), [lookups without a leader](lookups.md) and [founding a cluster once](founding.md).
 - [Restoring and moving data directories](explicit-restore.md).
-- [The store's files](storage.md), [handing off replicas](replica-handoff.md) and [repair under load](repair-under-load.md).
+- [The store's files](storage.md), [handing off replicas](replica-handoff.md), [repair under load](repair-under-load.md) and
+  [confirming repairs](confirming-repairs.md).
 - [Packs](packs.md), and [finishing a job after the loss of a minority](minority-loss.md).
 - [Frozen checkpoints, members' duties and scale options](frozen-formats.md).
 - [Knowing when a node may stop](maintenance.md).

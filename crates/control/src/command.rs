@@ -119,8 +119,7 @@ pub enum Command {
     },
     /// Rejected unless its payment is the first of the tenant's queue, and its job has ended.
     Refund(Refund),
-    /// States that every record is on its holders in that view, and so makes all members stable.
-    /// Ignored if the members have changed since.
+    /// Only in stored entries. Makes all members stable, unless they have changed since that view.
     ConfirmPlacement {
         view_version: u64,
     },
@@ -136,8 +135,8 @@ pub enum Command {
         limit: u32,
     },
     Membership(crate::MembershipCommand),
-    /// States once, after an upgrade, that the earlier release has repaired the replaced or removed
-    /// disks of `repaired_nodes`. Ignored if the members have changed since that view.
+    /// Only in stored entries. States that the lost disks of `repaired_nodes` are repaired, unless the
+    /// members have changed since that view.
     InitializeStability {
         view_version: u64,
         repaired_nodes: Vec<NodeIndex>,
@@ -166,6 +165,8 @@ pub enum Command {
     },
     /// These nodes have not acknowledged a claim of which they are holders.
     RecordBypassedHolders(Vec<NodeIndex>),
+    /// Closes open changes of the members in the ranges in which they are repaired.
+    ConfirmRepairs(Vec<crate::ConfirmedRepair>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

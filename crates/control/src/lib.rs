@@ -55,7 +55,7 @@ pub use shared::ControlStatus;
 pub use state::retention::{
     CLOCK_STEP_MS, Protection, RetentionCommand, TenantRetention, TreeRoot,
 };
-pub use state::{DiskLedger, HolderDisk, LedgerUpdate};
+pub use state::{ConfirmedRepair, DiskLedger, HolderDisk, LedgerUpdate};
 pub use state::{Doubts, Faults, NO_NODE, ReviewCommand};
 pub use state::{DrainState, MembershipCommand};
 pub use state::{Payment, Settlement, StatementState, Verification};

@@ -60,6 +60,8 @@ struct Chunk {
     /// An encoded list of keys and records, which the receiver decodes on a blocking thread.
     records: Bytes,
     next_key: Option<Hash>,
+    /// The source's. One that is behind the receiver may not notice that their logs differ.
+    history_point: HistoryPoint,
 }
 
 impl Rpc for FetchRecords {
@@ -90,15 +92,21 @@ pub fn register_handlers(shared: &Arc<Shared>) {
     shared.transport.register(move |_, request: FetchRecords| {
         let source = source.clone();
         async move {
-            request.requirement.is_met_by(&source.state.borrow()).then_some(())?;
+            let state = source.state.borrow().clone();
+            let point = request.requirement.is_met_by(&state).then(|| state.get_history_point())?;
             let tasks = source.tasks.clone();
-            let read = move || source.table.read_table(|table| read_chunk(table, &request)).ok();
+            let read =
+                move || source.table.read_table(|table| read_chunk(table, &request, point)).ok();
             tasks.run_blocking(read).await
         }
     });
 }
 
-fn read_chunk(table: &Table, request: &FetchRecords) -> hashfold_store::Result<Chunk> {
+fn read_chunk(
+    table: &Table,
+    request: &FetchRecords,
+    history_point: HistoryPoint,
+) -> hashfold_store::Result<Chunk> {
     let (mut records, mut size_bytes, mut next_key) = (Vec::new(), 0, Some(request.start));
     let marker_key = derive_marker_key();
     for _ in 0..MAX_CHUNK_SCAN_COUNT {
@@ -113,7 +121,7 @@ fn read_chunk(table: &Table, request: &FetchRecords) -> hashfold_store::Result<C
             }
         }
     }
-    Ok(Chunk { records: wire::encode(&records).into(), next_key })
+    Ok(Chunk { records: wire::encode(&records).into(), next_key, history_point })
 }
 
 fn write_chunk(table: &Table, records: &[u8]) -> hashfold_store::Result<()> {
@@ -148,6 +156,7 @@ impl Sources {
         &mut self,
         shared: &Shared,
         request: R,
+        is_usable: impl Fn(&T) -> bool,
     ) -> Result<T, ControlError> {
         for attempt in 1..=MAX_ATTEMPT_COUNT {
             let leader = shared.status.lock().leader.filter(|_| attempt == MAX_ATTEMPT_COUNT);
@@ -155,6 +164,7 @@ impl Sources {
             let Some(node) = leader.or(next) else { break };
             if let Ok(Some(reply)) =
                 shared.transport.call(node, request.clone(), CALL_TIMEOUT).await
+                && is_usable(&reply)
             {
                 return Ok(reply);
             }
@@ -172,7 +182,7 @@ pub async fn fetch_snapshot(
     log_index: u64,
 ) -> Result<State, ControlError> {
     let request = FetchState(Requirement::new(local, log_index));
-    let snapshot = Sources::new(shared, local, 0).call_source(shared, request).await?;
+    let snapshot = Sources::new(shared, local, 0).call_source(shared, request, |_| true).await?;
     copy_records(shared, &snapshot, local.position.index).await?;
     Ok(snapshot)
 }
@@ -203,7 +213,9 @@ pub async fn copy_records(
         end.0[0] = ((partition + 1) * 256 / PARTITION_COUNT - 1) as u8;
         loop {
             let request = FetchRecords { requirement, after_log_index, start, end };
-            let Chunk { records, next_key } = sources.call_source(shared, request).await?;
+            let has_same_log = |chunk: &Chunk| !state.contradicts(chunk.history_point);
+            let Chunk { records, next_key, .. } =
+                sources.call_source(shared, request, has_same_log).await?;
             let receiver = shared.clone();
             let write = move || receiver.table.use_table(|table| write_chunk(table, &records));
             shared.tasks.run_blocking(write).await?;

@@ -1,11 +1,12 @@
 //! A snapshot of the cluster's members, and the preference order that places records and objects.
 
 mod candidates;
+mod domains;
 
 pub use candidates::{Candidates, SEARCH_WIDTH};
 
 use crate::ring::{POSITIONS_PER_NODE, Ring, compute_position};
-use crate::{Member, NodeIndex, Stability};
+use crate::{HashRange, Member, NodeIndex, Stability};
 use smallvec::SmallVec;
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -27,7 +28,7 @@ pub struct ClusterView {
     has_failure_domains: bool,
     /// A member without a failure domain counts as one.
     domain_count: usize,
-    stability: Stability,
+    stability: Arc<Stability>,
 }
 
 impl ClusterView {
@@ -39,13 +40,13 @@ impl ClusterView {
         let domains = members.iter().map(|member| member.failure_domain.as_str());
         let (unnamed, named): (Vec<_>, Vec<_>) = domains.partition(|domain| domain.is_empty());
         let domain_count = unnamed.len() + BTreeSet::from_iter(named).len();
-        let stability = Stability::default();
+        let stability = Arc::default();
         Self { version, members, ring, has_failure_domains, domain_count, stability }
     }
 
     /// A confirmation changes `stability`, but not the version.
-    pub fn with_stability(self, stability: Stability) -> Self {
-        Self { stability, ..self }
+    pub fn with_stability(self, stability: impl Into<Arc<Stability>>) -> Self {
+        Self { stability: stability.into(), ..self }
     }
 
     pub fn stability(&self) -> &Stability {
@@ -80,10 +81,18 @@ impl ClusterView {
     }
 
     /// The first and last position of the segment of `position`, cut at the ends of the ring.
-    pub fn get_segment_bounds(&self, position: Position) -> (Position, Position) {
+    pub fn get_segment_bounds(&self, position: Position) -> HashRange {
         let (segment, points) = (self.ring.count_points_before(position), &self.ring.points);
         let first = segment.checked_sub(1).map_or(0, |previous| points[previous].0 + 1);
         (first, points.get(segment).map_or(Position::MAX, |(point, _)| *point))
+    }
+
+    /// The segments that overlap `range`, in ascending order.
+    pub fn iterate_segments(&self, (first, last): HashRange) -> impl Iterator<Item = HashRange> {
+        let get_next = move |segment: &HashRange| {
+            (segment.1 < last).then(|| self.get_segment_bounds(segment.1 + 1))
+        };
+        std::iter::successors(Some(self.get_segment_bounds(first)), get_next)
     }
 
     /// A position whose preference order starts with `node`. `seed` varies the other holders.

@@ -2,9 +2,9 @@
 //! failed call.
 
 use crate::QuotaError;
-use crate::records::{PackedEntries, PackedKeys, PositionRange, TableId};
+use crate::records::{PackedEntries, PackedKeys, TableId};
 use bytes::Bytes;
-use hashfold_model::{Handle, Hash, Kind, NodeIndex, NodeList, Position, TenantId};
+use hashfold_model::{Handle, Hash, HashRange, Kind, NodeIndex, NodeList, Position, TenantId};
 use hashfold_transport::{Lane, Rpc};
 use serde::{Deserialize, Serialize};
 
@@ -67,7 +67,7 @@ pub struct FoundRecords {
 /// The sender has step records in `ranges` that it has not handed off to the receiver yet.
 #[derive(Serialize, Deserialize)]
 pub struct AnnounceBacklog {
-    pub ranges: Vec<PositionRange>,
+    pub ranges: Vec<HashRange>,
 }
 
 impl Rpc for AnnounceBacklog {
@@ -218,8 +218,8 @@ pub struct ReadInventory {
     /// The hash prefixes, sorted, of objects that must be listed and not summed.
     pub listed_prefixes: Vec<u64>,
     pub view_version: u64,
-    /// The sender's, since a confirmation changes it within one version.
-    pub stability: hashfold_model::Stability,
+    /// Sorted. The sender lists them, since a confirmation changes them within one version.
+    pub unstable_nodes: Vec<NodeIndex>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]

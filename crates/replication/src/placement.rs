@@ -163,7 +163,43 @@ pub fn may_query_down_nodes(view: &ClusterView) -> bool {
     view.members().iter().filter(|member| !member.is_up).count() <= MAX_DOWN_NODE_COUNT
 }
 
+/// Whether `replicas`, which have synced a record in `written_view`, are a full set in `view`: disks
+/// that searches ask in it and in all later views, until a repair has stored the record again.
+/// `candidates` are the confirmed candidates of `position` in `view`.
+///
+/// Writes, handoffs and repairs check this after a read barrier. A later change then follows the
+/// sync, so that the replicas' own repair of that change includes the record.
+pub fn is_full_replica_set(
+    (written_view, view): (&ClusterView, &ClusterView),
+    (position, candidates): (Position, &[NodeIndex]),
+    replicas: &[NodeIndex],
+    required_count: usize,
+) -> bool {
+    let is_counted = |node: &NodeIndex| {
+        let find_incarnation = |view: &ClusterView| Some(view.find_member(*node)?.incarnation);
+        candidates.contains(node) && find_incarnation(view) == find_incarnation(written_view)
+    };
+    let counted_nodes: NodeList = replicas.iter().copied().filter(is_counted).collect();
+    counted_nodes.len() >= required_count
+        && (is_development_cluster(view) || !view.lacks_domain_spread(position, &counted_nodes))
+}
+
 impl Router {
+    /// [`is_full_replica_set`] for the `replicas` that a handoff or a repair with this router chose.
+    pub fn are_replicas_current(
+        &self,
+        view: &ClusterView,
+        position: Position,
+        replicas: &[NodeIndex],
+    ) -> bool {
+        let required_count = self.get_required_count(replicas.len());
+        // A member that has joined since may have split the segment.
+        view.iterate_segments(self.view.get_segment_bounds(position)).all(|(first, _)| {
+            let candidates = view.list_confirmed_candidates(first);
+            is_full_replica_set((&self.view, view), (first, &candidates), replicas, required_count)
+        })
+    }
+
     pub fn view(&self) -> &Arc<ClusterView> {
         &self.view
     }
@@ -211,7 +247,7 @@ impl Router {
                 member.can_hold_replicas() && Some(member.incarnation) == incarnation
             };
             self.is_live(node)
-                && self.view.is_stable(node)
+                && self.view.stability().is_stable_in(node, self.view.get_segment_bounds(position))
                 && !bypassed_nodes.contains(&node)
                 && self.iterate_views().all(|view| view.find_member(node).is_some_and(was_holder))
         };
@@ -272,8 +308,10 @@ impl Router {
             nodes.into_iter().find(|node| !tried_nodes.contains(node))
         };
         // The view and the failure detector may be stale, so neither excludes a voter that a search counts.
-        let is_searched =
-            |member: &Member| is_voting(member) && self.view.stability().may_have_records(member);
+        let segment = self.view.get_segment_bounds(position);
+        let is_searched = |member: &Member| {
+            is_voting(member) && self.view.stability().may_have_records_in(member, segment)
+        };
         select(&|member| self.is_preferred(member))
             .or_else(|| select(&|member| is_voting(member) && self.is_live(member.index)))
             .or_else(|| {
@@ -285,6 +323,21 @@ impl Router {
                     .or_else(|| select(&is_searched))
                 })?
             })
+    }
+
+    /// The best node outside the failure domain of `replica` among those not in `tried_nodes`.
+    pub fn select_other_domain(
+        &self,
+        position: Position,
+        replica: NodeIndex,
+        tried_nodes: &[NodeIndex],
+    ) -> Option<NodeIndex> {
+        let view = &self.view;
+        let window = view.select_nodes(position, SEARCH_WIDTH, Member::can_hold_replicas);
+        let untried = window.into_iter().filter(|node| {
+            !tried_nodes.contains(node) && view.find_domain(*node) != view.find_domain(replica)
+        });
+        untried.min_by_key(|node| (!self.is_live(*node), self.avoided_nodes.contains(node)))
     }
 
     /// Puts first the holder that most likely has a record and answers promptly.

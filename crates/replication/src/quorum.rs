@@ -3,7 +3,7 @@
 //! Records and objects share this driver. It sends each node its items in pipelined messages,
 //! and replaces a node that fails, rejects an item or falls far behind with the next in the order.
 
-use crate::placement::{Router, SegmentCache, is_voting};
+use crate::placement::{Router, SegmentCache, is_full_replica_set, is_voting};
 use crate::state::State;
 use futures::{StreamExt, stream::FuturesUnordered};
 use hashfold_model::{ClusterView, Map, Member, NodeIndex, NodeList, Position, REPLICA_COUNT, Set};
@@ -62,6 +62,13 @@ struct Item {
     acknowledged_nodes: NodeList,
     /// Messages with this item that are neither answered nor hedged.
     pending_count: u8,
+}
+
+impl Item {
+    fn lacks_domain_spread(&self, view: &ClusterView) -> bool {
+        self.acknowledged_nodes.len() >= REPLICA_COUNT
+            && view.lacks_domain_spread(self.position, &self.acknowledged_nodes)
+    }
 }
 
 struct Message {
@@ -239,7 +246,10 @@ impl QuorumWrite {
     }
 
     fn is_complete(&self) -> bool {
-        self.items.iter().all(|item| item.acknowledged_nodes.len() >= REPLICA_COUNT)
+        self.items.iter().all(|item| {
+            item.acknowledged_nodes.len() >= REPLICA_COUNT
+                && !item.lacks_domain_spread(self.router.view())
+        })
     }
 
     /// Interleaves the nodes' messages, so that all nodes start at once.
@@ -279,20 +289,25 @@ impl QuorumWrite {
             item.pending_count -= u8::from(!message.is_hedged);
             if is_accepted {
                 item.acknowledged_nodes.push(message.node);
-            } else if can_retry
-                && item.acknowledged_nodes.len() + usize::from(item.pending_count) < REPLICA_COUNT
-                && item.tried_nodes.len() < MAX_ATTEMPTS_PER_ITEM
-            {
+            }
+            let expected_count = item.acknowledged_nodes.len() + usize::from(item.pending_count);
+            let substitute = if !can_retry || item.tried_nodes.len() >= MAX_ATTEMPTS_PER_ITEM {
+                None
+            } else if !is_accepted && expected_count < REPLICA_COUNT {
                 let segment = self.router.view().find_segment(item.position);
-                let substitute =
-                    *substitutes.entry((segment, item.tried_nodes.clone())).or_insert_with(|| {
-                        self.router.select_substitute(item.position, &item.tried_nodes)
-                    });
-                if let Some(node) = substitute {
-                    item.tried_nodes.push(node);
-                    item.pending_count += 1;
-                    self.unsent_indexes.entry(node).or_default().push(*index);
-                }
+                *substitutes.entry((segment, item.tried_nodes.clone())).or_insert_with(|| {
+                    self.router.select_substitute(item.position, &item.tried_nodes)
+                })
+            } else if item.pending_count == 0 && item.lacks_domain_spread(self.router.view()) {
+                let replica = item.acknowledged_nodes[0];
+                self.router.select_other_domain(item.position, replica, &item.tried_nodes)
+            } else {
+                None
+            };
+            if let Some(node) = substitute {
+                item.tried_nodes.push(node);
+                item.pending_count += 1;
+                self.unsent_indexes.entry(node).or_default().push(*index);
             }
         }
     }
@@ -310,8 +325,10 @@ pub struct Acknowledgements {
 impl Acknowledgements {
     /// The nodes that synced the item, if they are enough for it to be durable (I8).
     pub fn get_holders(&self, index: usize) -> Option<&NodeList> {
-        let nodes = &self.items[index].acknowledged_nodes;
-        (nodes.len() >= self.required_count).then_some(nodes)
+        let item = &self.items[index];
+        let nodes = &item.acknowledged_nodes;
+        (nodes.len() >= self.required_count && !item.lacks_domain_spread(&self.view))
+            .then_some(nodes)
     }
 
     pub fn is_complete(&self) -> bool {
@@ -322,19 +339,14 @@ impl Acknowledgements {
         self.view.version()
     }
 
-    /// Whether enough disks have synced each item that searches ask in `view` and in all later views,
-    /// until repair has copied it.
+    /// Whether each item has a full set of replicas in `view`.
     pub fn is_complete_in(&self, view: &ClusterView) -> bool {
         let mut candidates =
             SegmentCache::new(view, |position| view.list_confirmed_candidates(position));
-        let has_same_disk = |node: NodeIndex| {
-            let find_incarnation = |view: &ClusterView| Some(view.find_member(node)?.incarnation);
-            find_incarnation(view) == find_incarnation(&self.view)
-        };
-        self.items.iter().all(|item| {
-            let candidates = candidates.get(item.position);
-            let is_counted = |node: &&NodeIndex| candidates.contains(node) && has_same_disk(**node);
-            item.acknowledged_nodes.iter().filter(is_counted).count() >= self.required_count
+        self.items.iter().all(|Item { position, acknowledged_nodes, .. }| {
+            let candidates = (*position, &candidates.get(*position)[..]);
+            let views = (&*self.view, view);
+            is_full_replica_set(views, candidates, acknowledged_nodes, self.required_count)
         })
     }
 }

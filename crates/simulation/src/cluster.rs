@@ -119,7 +119,10 @@ impl Settings {
                 ..draw_scale_options(scale_seed)
             },
             check_rate: random.choose_value([0.0, 0.01, 0.5]),
-            failure_domain_count: random.choose_value([0, 0, 2, 3]),
+            failure_domain_count: random.choose_value(match scenario {
+                Scenario::LostDomain => [3, 3, 4, 5],
+                _ => [0, 0, 2, 3],
+            }),
             repair_grace_period: Duration::from_secs(random.choose_value([1, 5, 60])),
             ignores_syncs: options.ignores_syncs,
         }

@@ -44,6 +44,10 @@ pub enum Scenario {
     TwoOutages,
     /// Nodes fail in turn and stay down, and jobs are then released
     SuccessiveFailures,
+    /// One node fails every 30 s, others return or get new disks, and a dead one is removed
+    SteadyChurn,
+    /// A whole failure domain fails, and one of its nodes is removed
+    LostDomain,
     /// All nodes lose power while three are removed, and those three start late
     InterruptedRemoval,
     /// Drained nodes take uploads because the others are full, and are then removed
@@ -92,6 +96,7 @@ impl Scenario {
             Self::Growth | Self::RemovedCoordinator => Some(7),
             Self::Restore => Some(7),
             Self::FullDisks => Some(6),
+            Self::SteadyChurn | Self::LostDomain => Some(16),
             Self::TwoOutages => Some(33),
             Self::SuccessiveFailures => Some(72),
             Self::LiteralInputs | Self::RepeatedDeletion => Some(7),
@@ -171,15 +176,11 @@ async fn form_cluster(cluster: &Cluster, operator: &mut Client) -> Result<(), St
             .ok_or("the cluster does not form")
     };
     wait_for_nodes(is_ready_voter).await?;
-    // Fewer founders start as a development cluster, whose records may have one copy until the ledger
-    // lists the nodes that joined. The promises begin only then.
+    // Fewer founders start as a development cluster, whose records may have one copy until the repair
+    // after the joins is confirmed. The promises begin only then.
     if cluster.settings.seed_count < MIN_VOTER_COUNT as u32 {
-        wait_for_nodes(|node| {
-            let (ledger, view) =
-                (node.control().get_disk_ledger(), node.control().subscribe_view());
-            ledger.is_ok_and(|ledger| ledger.holders.len() == view.borrow().members().len())
-        })
-        .await?;
+        wait_for_nodes(|node| node.control().subscribe_view().borrow().stability().is_confirmed())
+            .await?;
     }
     for TenantId(id) in TENANTS[1..].iter().chain([&QUOTA_TENANT]) {
         operator.propose(Command::CreateTenant { name: format!("tenant-{id}") }).await?;

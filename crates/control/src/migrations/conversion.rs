@@ -1,9 +1,10 @@
 //! Converts the frozen layouts to today's state. A field that a version lacks has its default.
 
 use super::layouts::*;
-use crate::state::{DrainState, Faults, MemberState, Membership, ProvisionalQueue, State};
+use crate::state::{
+    DrainState, EarlierStability, Faults, MemberState, Membership, ProvisionalQueue, State,
+};
 use crate::{JobEntry, Tenant};
-use hashfold_model::Stability;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -57,7 +58,7 @@ impl From<StateV2> for State {
 impl From<StateV3> for State {
     fn from(old: StateV3) -> Self {
         Self {
-            stability: old.stability.map(|stability| Arc::new(stability.into())),
+            earlier_stability: old.stability.map(|stability| Arc::new(stability.into())),
             drains: Arc::new(convert_values(old.drains)),
             protection_counts: Arc::new(old.protection_counts),
             ..old.version_2.into()
@@ -127,9 +128,9 @@ impl From<ProvisionalQueueV2> for ProvisionalQueue {
     }
 }
 
-impl From<StabilityV3> for Stability {
+impl From<StabilityV3> for EarlierStability {
     fn from(old: StabilityV3) -> Self {
-        Self::new(old.changed_nodes, old.lost_nodes)
+        Self { changed_nodes: old.changed_nodes, lost_nodes: old.lost_nodes }
     }
 }
 

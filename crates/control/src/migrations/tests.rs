@@ -115,9 +115,9 @@ fn checkpoints_from_version_2_keep_reviews_retention_and_settlements() {
 #[test]
 fn checkpoints_from_version_3_keep_unconfirmed_changes_and_drains() {
     for state in decode_states(3) {
-        let stability = state.stability.unwrap();
-        assert_eq!([6, 7].map(|node| stability.is_stable(node)), [false, true]);
-        assert_eq!([6, 7].map(|node| stability.has_lost_disk(node)), [false, true]);
+        let stability = state.earlier_stability.unwrap();
+        assert_eq!([6, 7].map(|node| !stability.changed_nodes.contains(&node)), [false, true]);
+        assert_eq!([6, 7].map(|node| stability.lost_nodes.contains(&node)), [false, true]);
         let drain = DrainState { generation: 57, is_marked: true, has_handed_off: false };
         assert_eq!((state.drains[&8], state.protection_counts[&TENANT]), (drain, 58));
     }

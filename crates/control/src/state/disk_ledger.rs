@@ -1,12 +1,11 @@
-//! The disks that held the replicas when repair was last complete, and the data lost since then.
+//! The segments of the ring that have lost all their holders, since nothing else remains of their data.
 //!
-//! Nodes forget pending repairs when they restart, and nothing remains of data whose three holders
-//! are gone. Comparing the members with this ledger shows both.
+//! Entries before format 6 also list the holders here. The open changes of a view replace that list.
 
 use super::{CommandError, Membership, State, Transaction};
 use crate::Control;
 use crate::record::{Record, Records, Value, derive_disk_ledger_key};
-use hashfold_model::{Member, MemberRole, NodeIndex, Position, Set};
+use hashfold_model::{HashRange, Member, MemberRole, NodeIndex, Set};
 use serde::{Deserialize, Serialize};
 
 /// No member has it, so such a holder counts as lost, like a replaced one.
@@ -14,14 +13,13 @@ const ROLLED_BACK_INCARNATION: u32 = u32::MAX;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DiskLedger {
-    /// The view in which repair was complete. 0 before the first update.
+    /// A view that follows every loss in `lost_segments`. It grows only with them.
     pub view_version: u64,
-    /// The members that held replicas in that view, sorted by index.
-    pub holders: Vec<HolderDisk>,
-    /// The other members that have held replicas since then.
-    pub added_holders: Vec<HolderDisk>,
-    /// The first and last position of each ring segment that has ever lost all its holders.
-    pub lost_segments: Vec<(Position, Position)>,
+    /// The members that held replicas at the last complete repair before format 6, sorted by index.
+    pub(super) holders: Vec<HolderDisk>,
+    /// The other members that held replicas between that repair and format 6.
+    pub(super) added_holders: Vec<HolderDisk>,
+    pub lost_segments: Vec<HashRange>,
     /// The number of `lost_segments`, from the start, that the operator has acknowledged.
     pub acknowledged_count: u64,
 }
@@ -33,6 +31,7 @@ pub struct HolderDisk {
     pub failure_domain: String,
 }
 
+/// All but `Acknowledged` are only in stored entries.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LedgerUpdate {
     /// Ignored unless the ledger, from which `lost_segments` was computed, has `previous_version`.
@@ -41,7 +40,7 @@ pub enum LedgerUpdate {
         previous_version: u64,
         view_version: u64,
         holders: Vec<HolderDisk>,
-        lost_segments: Vec<(Position, Position)>,
+        lost_segments: Vec<HashRange>,
     },
     /// The disks have joined or returned, and take replicas before their repair is complete.
     Added {
@@ -68,7 +67,19 @@ impl From<&Member> for HolderDisk {
 }
 
 impl DiskLedger {
-    pub fn iterate_disks(&self) -> impl Iterator<Item = &HolderDisk> {
+    pub fn get_unacknowledged_segments(&self) -> &[HashRange] {
+        self.lost_segments.get(self.acknowledged_count as usize..).unwrap_or_default()
+    }
+
+    /// The confirmation of each of the lost disks names the same segments.
+    pub(super) fn add_losses(&mut self, view_version: u64, mut segments: Vec<HashRange>) {
+        let mut known_segments = Set::from_iter(self.get_unacknowledged_segments().iter().copied());
+        segments.retain(|segment| known_segments.insert(*segment));
+        self.lost_segments.extend(segments);
+        self.view_version = view_version;
+    }
+
+    pub(super) fn iterate_disks(&self) -> impl Iterator<Item = &HolderDisk> {
         self.holders.iter().chain(&self.added_holders)
     }
 
@@ -103,6 +114,10 @@ impl DiskLedger {
         }
     }
 
+    pub(super) fn read(records: &impl Records) -> hashfold_store::Result<Self> {
+        records.get_record(derive_disk_ledger_key()).map(Self::from_record)
+    }
+
     fn from_record(record: Option<Record>) -> Self {
         match record.map(|record| record.value) {
             Some(Value::DiskLedger(ledger)) => *ledger,
@@ -113,7 +128,7 @@ impl DiskLedger {
 
 impl State {
     /// A record that is ahead of this entry already has its effect, and each update is idempotent.
-    fn edit_disk_ledger(
+    pub(super) fn edit_disk_ledger(
         &mut self,
         records: &impl Records,
         edit: impl FnOnce(&mut DiskLedger),
@@ -173,7 +188,6 @@ impl<R: Records> Transaction<'_, R> {
 impl Control {
     /// Reads the local table, which may be ahead of the local view.
     pub fn get_disk_ledger(&self) -> Result<DiskLedger, crate::ControlError> {
-        let key = derive_disk_ledger_key();
-        Ok(DiskLedger::from_record(self.shared.table.read_table(|table| table.get_record(key))?))
+        self.shared.table.read_table(DiskLedger::read)
     }
 }

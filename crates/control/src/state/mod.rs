@@ -9,6 +9,7 @@ mod admission;
 mod capacities;
 mod disk_ledger;
 mod drains;
+mod earlier_stability;
 mod history;
 mod jobs;
 mod membership;
@@ -25,12 +26,14 @@ mod tenants;
 
 pub use disk_ledger::{DiskLedger, HolderDisk, LedgerUpdate};
 pub use drains::{DrainState, MembershipCommand};
+pub use earlier_stability::EarlierStability;
 pub use history::{History, HistoryPoint};
 pub use membership::{Configuration, MemberState, Membership};
 pub use publications::Faults;
 pub use refunds::{ProvisionalPayment, ProvisionalQueue, Refund};
 pub use restore::{Restore, RestoredDisk};
 pub use reviews::{Doubts, NO_NODE, ReviewCommand};
+pub use stability::ConfirmedRepair;
 pub use statements::{Payment, Settlement, StatementState, Verification};
 
 use crate::entry::{Applicant, Entry, Payload, Position, flatten_command};
@@ -65,7 +68,9 @@ pub struct State {
     /// The last entry of format 3 or later that added, replaced, drained or removed a member.
     pub placement_log_index: u64,
     pub provisional_queues: Arc<BTreeMap<TenantId, ProvisionalQueue>>,
-    /// `None` in an upgraded cluster until its first confirmation, so earlier entries never change it.
+    /// Only for the replay of entries before format 6. `None` before their first confirmation.
+    pub earlier_stability: Option<Arc<EarlierStability>>,
+    /// `None` in an upgraded cluster until the first entry of format 6.
     pub stability: Option<Arc<Stability>>,
     /// Kept after a removal, so that no generation repeats at an index.
     pub drains: Arc<BTreeMap<NodeIndex, DrainState>>,
@@ -142,6 +147,7 @@ impl State {
         assert_eq!(log_index, self.position.index + 1, "entries are applied in order");
         let previous_position = std::mem::replace(&mut self.position, entry.position);
         self.record_history(entry);
+        self.upgrade_stability(entry, records)?;
         let (mut results, previous_membership) = (Vec::new(), self.membership.clone());
         if entry.is_configuration && entry.get_format_version() >= 3 && !entry.data.is_empty() {
             self.placement_log_index = log_index;
@@ -197,7 +203,9 @@ impl State {
         if self.membership.version == log_index {
             if entry.get_format_version() >= 4 {
                 self.clear_outdated_drain_marks(&previous_membership);
-                self.record_new_holders(&previous_membership, records)?;
+                if self.stability.is_none() {
+                    self.record_new_holders(&previous_membership, records)?;
+                }
             }
             self.record_member_changes(&previous_membership);
             self.reassign_jobs();
@@ -298,6 +306,7 @@ impl<R: Records> Transaction<'_, R> {
             Command::InitializeStability { view_version, repaired_nodes } => {
                 self.state.initialize_stability(view_version, &repaired_nodes)
             }
+            Command::ConfirmRepairs(repairs) => self.confirm_repairs(repairs)?,
             Command::UpdateDiskLedger(update) => self.update_disk_ledger(update)?,
             Command::MarkDrained { node } => {
                 let member = self.state.edit_member(node)?;

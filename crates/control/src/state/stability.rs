@@ -1,52 +1,76 @@
-//! Follows the changes of the members since the last confirmation of the records' placement.
+//! Opens a change for each change of a member, and closes it as its repair is confirmed.
 
-use super::{Membership, State};
-use crate::Control;
-use hashfold_model::{ClusterView, NodeIndex, Stability};
+use super::{CommandError, DiskLedger, Membership, State, Transaction};
+use crate::{Control, entry::Entry, record::Records};
+use hashfold_model::{ClusterView, HashRange, RepairConfirmation};
+use serde::{Deserialize, Serialize};
 use std::sync::Arc;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ConfirmedRepair {
+    pub confirmation: RepairConfirmation,
+    /// The segments in the confirmed ranges that had lost all their holders. The open changes no
+    /// longer show that afterwards, so the disk ledger does.
+    pub lost_segments: Vec<HashRange>,
+}
 
 impl State {
     pub fn create_view(&self) -> ClusterView {
-        let members = self.membership.list_members();
-        let stability = match &self.stability {
-            Some(stability) => Stability::clone(stability),
-            None => {
-                Stability::create_unconfirmed(&members, self.membership.removed.keys().copied())
-            }
-        };
-        ClusterView::new(self.membership.version, members).with_stability(stability)
+        let convert = || Arc::new(self.convert_earlier_stability(&DiskLedger::default()));
+        let view = ClusterView::new(self.membership.version, self.membership.list_members());
+        view.with_stability(self.stability.clone().unwrap_or_else(convert))
+    }
+
+    /// Precedes `entry`. No later entry changes the ledger's disks, so the table may be ahead.
+    pub(super) fn upgrade_stability(
+        &mut self,
+        entry: &Entry,
+        records: &impl Records,
+    ) -> hashfold_store::Result<()> {
+        // An empty entry has no format.
+        if self.stability.is_none() && entry.get_format_version() >= 6 && !entry.data.is_empty() {
+            // Nodes schedule the repairs of a new view.
+            self.edit_membership();
+            let stability = self.convert_earlier_stability(&DiskLedger::read(records)?);
+            (self.stability, self.earlier_stability) = (Some(Arc::new(stability)), None);
+        }
+        Ok(())
     }
 
     pub(super) fn record_member_changes(&mut self, previous: &Membership) {
-        if let Some(stability) = &mut self.stability {
-            let members = self.membership.list_members();
-            let has_handed_off =
-                |node| self.drains.get(&node).is_some_and(|drain| drain.has_handed_off);
-            Arc::make_mut(stability).record_changes(
-                &previous.list_members(),
-                &members,
-                has_handed_off,
-            );
-        }
+        let Some(stability) = &mut self.stability else {
+            return self.record_earlier_changes(previous);
+        };
+        Arc::make_mut(stability).record_changes(
+            self.membership.version,
+            &previous.list_members(),
+            &self.membership.list_members(),
+            |node| self.drains.get(&node).is_some_and(|drain| drain.has_handed_off),
+        );
     }
+}
 
-    pub(super) fn initialize_stability(&mut self, view_version: u64, repaired_nodes: &[NodeIndex]) {
-        if self.stability.is_none() && view_version == self.membership.version {
-            let mut stability = self.create_view().stability().clone();
-            stability.remove_lost_nodes(|node| repaired_nodes.contains(&node));
-            self.stability = Some(Arc::new(stability));
+impl<R: Records> Transaction<'_, R> {
+    pub(super) fn confirm_repairs(
+        &mut self,
+        repairs: Vec<ConfirmedRepair>,
+    ) -> Result<(), CommandError> {
+        let Some(stability) = self.state.stability.as_mut().map(Arc::make_mut) else {
+            return Ok(());
+        };
+        let applied = repairs.into_iter().filter(|r| stability.confirm_repair(&r.confirmation));
+        let lost_segments = Vec::from_iter(applied.flat_map(|repair| repair.lost_segments));
+        if !lost_segments.is_empty() {
+            let view_version = self.state.membership.version;
+            let edit = |ledger: &mut DiskLedger| ledger.add_losses(view_version, lost_segments);
+            self.state.edit_disk_ledger(self.records, edit)?;
         }
-    }
-
-    pub(super) fn confirm_placement(&mut self, view_version: u64) {
-        if view_version == self.membership.version {
-            self.stability = Some(Arc::default());
-        }
+        Ok(())
     }
 }
 
 impl Control {
-    /// False in an upgraded cluster until `InitializeStability` or `ConfirmPlacement`.
+    /// False after an upgrade until the next entry, before which the view may lack a lost disk.
     pub fn is_stability_initialized(&self) -> bool {
         self.shared.state.borrow().stability.is_some()
     }

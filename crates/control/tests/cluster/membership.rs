@@ -277,14 +277,15 @@ async fn a_removal_that_would_leave_a_drained_majority_is_rejected() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn disks_that_are_down_before_the_first_repair_are_in_the_ledger() {
+async fn disks_that_are_down_or_new_before_the_first_repair_count_as_holders() {
     let mut cluster = Cluster::start(7).await;
     (4..7).for_each(|node| cluster.crash_node(node));
     wait_until("node 6 is down", || !cluster.get_view(0).is_up(6)).await;
     cluster.start_node(7).await;
     wait_until("node 7 votes", || cluster.get_control(0).get_voters().len() == 8).await;
-    let ledger = cluster.get_control(0).get_disk_ledger().unwrap();
-    assert!(ledger.iterate_disks().map(|disk| disk.index).eq(0..8), "{ledger:?}");
+    let view = cluster.get_view(0);
+    let holders = view.stability().iterate_changes().filter(|(_, c)| c.history.was_holder);
+    assert!(holders.filter_map(|(id, _)| id.find_node()).eq(4..8), "{:?}", view.stability());
 }
 
 #[tokio::test(start_paused = true)]

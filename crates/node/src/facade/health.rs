@@ -9,6 +9,7 @@ impl Node {
     pub fn get_health_report(&self) -> HealthReport {
         // First, so that the counters are at least as new as this version.
         let view_version = self.get_view().version();
+        let unrepaired_nodes = self.replication.list_unrepaired_nodes();
         let (losses, load) = (self.maintenance.find_losses(), self.worker.get_worker_load());
         let missing_objects = self.replication.list_missing_objects(MAX_LISTED_HASH_COUNT);
         HealthReport {
@@ -18,6 +19,7 @@ impl Node {
             is_refill_pending: self.archive.is_refill_pending(),
             is_refill_blocking_drains: self.archive.is_refill_blocking_drains(),
             unrepaired_disk_count: losses.as_ref().map_or(0, |losses| losses.lost_disk_count),
+            unrepaired_nodes,
             unreachable_segment_count: losses
                 .as_ref()
                 .map_or(0, |losses| losses.count_unreachable_segments()),

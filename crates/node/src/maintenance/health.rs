@@ -20,8 +20,10 @@ pub struct HealthReport {
     pub is_refill_pending: bool,
     /// The node has yet to rebuild, on the live voters, pack fragments that draining voters hold.
     pub is_refill_blocking_drains: bool,
-    /// Disks that were replaced or removed, until every node has repaired their data.
+    /// Disks that were replaced or removed, until the repair of their data is confirmed.
     pub unrepaired_disk_count: u64,
+    /// The nodes whose changes this one has yet to repair, or to check for missing objects.
+    pub unrepaired_nodes: Vec<NodeIndex>,
     /// Ring segments whose holders are all down or lost, and not all lost.
     pub unreachable_segment_count: u64,
     /// Ring segments that lost all their holders, until the operator acknowledges that.

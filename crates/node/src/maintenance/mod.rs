@@ -1,9 +1,9 @@
 //! What an operator must know before stopping a node: the health of all nodes, and what is lost.
 
+mod confirmation;
 mod drains;
 mod health;
 mod losses;
-mod placement;
 mod stopping;
 
 pub(crate) use health::GetHealth;
@@ -13,7 +13,6 @@ pub(crate) use losses::Losses;
 use crate::component::{Component, deref_to_services};
 use crate::services::Services;
 use losses::LossCache;
-use placement::ConfirmationDeadline;
 
 /// Follows the health of the nodes, and the loss of their disks.
 pub type Maintenance = Component<MaintenanceParts>;
@@ -21,7 +20,6 @@ pub type Maintenance = Component<MaintenanceParts>;
 pub struct MaintenanceParts {
     services: Services,
     losses: LossCache,
-    confirmation_deadline: ConfirmationDeadline,
 }
 
 deref_to_services!(MaintenanceParts);
@@ -31,12 +29,10 @@ impl Maintenance {
         let maintenance = Self::from(MaintenanceParts {
             services: services.clone(),
             losses: LossCache::default(),
-            confirmation_deadline: ConfirmationDeadline::default(),
         });
         services.tasks.spawn(maintenance.clone().announce_drains());
         services.tasks.spawn(maintenance.clone().mark_repaired_members());
-        services.tasks.spawn(maintenance.clone().confirm_placements());
-        services.tasks.spawn(maintenance.clone().maintain_disk_ledger());
+        services.tasks.spawn(maintenance.clone().run_confirmations());
         maintenance
     }
 }

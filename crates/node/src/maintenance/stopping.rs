@@ -4,6 +4,7 @@ use super::{HealthSurvey, Maintenance};
 use hashfold_model::{
     DiskId, MIN_PRODUCTION_NODE_COUNT, Member, MemberRole, NodeIndex, REPLICA_COUNT,
 };
+use hashfold_replication::RepairTracker;
 
 impl Maintenance {
     /// The reasons why `target`, or else some one node, must not be lost now. Whatever cannot be
@@ -11,8 +12,7 @@ impl Maintenance {
     pub async fn list_stop_blockers(&self, target: Option<NodeIndex>) -> Vec<String> {
         let synchronizing = async {
             self.control.wait_for_read_barrier().await?;
-            self.update_disk_ledger().await?;
-            self.confirm_placement().await
+            self.confirm_repairs(&mut RepairTracker::default()).await
         };
         if let Err(error) = synchronizing.await {
             return vec![format!("no majority confirms the list of members: {error}")];

@@ -135,8 +135,8 @@ async fn ancestors_of_a_returned_result_stay_paid_after_three_disks_are_lost() {
     let job = cluster.submit_graph(&parse_graph(&add_consumer(&leaves, "checksum")), options).await;
     cluster.wait_for_report(job).await;
     let control = cluster.get_gateway().control().clone();
-    wait_until("the ledger lists every disk", || {
-        control.get_disk_ledger().unwrap().holders.len() == 7
+    wait_until("every change is confirmed", || {
+        control.subscribe_view().borrow().stability().is_confirmed()
     })
     .await;
     (4..7).for_each(|node| cluster.destroy_node(node));
@@ -160,4 +160,22 @@ async fn a_drained_node_that_is_removed_while_it_is_down_has_lost_nothing() {
     wait_until("the node is removed", || view.borrow().find_member(6).is_none()).await;
     let results = node.storage.locate_current_objects(TENANT, &[Hash::default()]).await;
     assert!(matches!(results[..], [ObjectStatus::Absent(_)]), "{results:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deletion_is_unavailable_until_one_of_three_unrepaired_nodes_returns() {
+    let mut cluster = Cluster::start(7).await;
+    let node = cluster.get_gateway().clone();
+    let objects = Vec::from_iter((0..250).map(|index| Object::from_blob(format!("blob {index}"))));
+    put_objects(&node, &objects).await;
+    let hashes = Vec::from_iter(objects.iter().map(|object| object.handle().hash));
+    stop_nodes(&mut cluster, &[4, 5, 6]).await;
+    sleep(Duration::from_secs(100)).await;
+    let result = node.retention.delete_uploads(TENANT, hashes.clone(), false, None).await;
+    assert!(matches!(result, Err(JobError::Unavailable(_))), "{result:?}");
+
+    start_nodes(&mut cluster, &[4]).await;
+    node.retention.delete_uploads(TENANT, hashes.clone(), false, None).await.unwrap();
+    let results = node.storage.locate_current_objects(TENANT, &hashes).await;
+    assert!(results.iter().all(|result| matches!(result, ObjectStatus::Absent(_))));
 }

@@ -103,15 +103,15 @@ async fn replacing_every_disk_keeps_three_copies_and_the_packs_of_finished_jobs(
     gateway.storage.fetch_or_restore_objects(TENANT, &locations).await.unwrap();
 }
 
-/// Replaces the disk of node 4, while node 3 misses the placement's survey for `outage_duration`.
+/// Replaces the disk of node 4, while `silent_nodes` do not report their repair for `outage_duration`.
 /// Returns whether searches still count that disk as lost when no repair is pending.
-async fn is_disk_lost_after_repair(outage_duration: Duration) -> bool {
-    const GET_PLACEMENT_STATUS_METHOD: u16 = 237;
+async fn is_disk_lost_after_repair(silent_nodes: &[NodeIndex], outage_duration: Duration) -> bool {
+    const GET_REPAIR_PROGRESS_METHOD: u16 = 237;
     let mut cluster = Cluster::start(5).await;
     upload_inputs(&mut cluster, 50).await;
     wait_until_ok_to_stop(&cluster, None).await;
     let network = cluster.network.clone();
-    network.block_method(3, GET_PLACEMENT_STATUS_METHOD);
+    silent_nodes.iter().for_each(|node| network.block_method(*node, GET_REPAIR_PROGRESS_METHOD));
     tokio::spawn(async move {
         sleep(outage_duration).await;
         network.heal();
@@ -119,17 +119,17 @@ async fn is_disk_lost_after_repair(outage_duration: Duration) -> bool {
     replace_disks(&mut cluster, &[4]).await;
     wait_until_repaired(&cluster).await;
     let view = cluster.get_gateway().control().subscribe_view().borrow().clone();
-    view.stability().has_lost_disk(4)
+    view.stability().iterate_lost_nodes().any(|node| node == 4)
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_repair_stays_pending_while_a_node_delays_the_confirmation_of_the_placement() {
-    assert!(!is_disk_lost_after_repair(Duration::from_secs(45)).await);
+async fn a_repair_stays_pending_while_nodes_delay_its_confirmation() {
+    assert!(!is_disk_lost_after_repair(&[1, 2, 3], Duration::from_secs(45)).await);
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_repair_ends_although_a_node_never_confirms_the_placement() {
-    assert!(is_disk_lost_after_repair(2 * WAIT_TIMEOUT).await);
+async fn a_repair_is_confirmed_although_a_node_never_reports() {
+    assert!(!is_disk_lost_after_repair(&[3], 2 * WAIT_TIMEOUT).await);
 }
 
 #[tokio::test(start_paused = true)]
@@ -177,7 +177,7 @@ async fn a_loss_that_includes_a_node_that_has_just_joined_is_reported() {
     let objects =
         Vec::from_iter(objects.map(|blob| (blob.clone(), blob.handle().hash.get_prefix())));
     cluster.get_gateway().retention.upload_objects(TENANT, objects.clone()).await.unwrap();
-    assert_eq!(control.get_disk_ledger().unwrap().holders.len(), 7);
+    assert!(!control.subscribe_view().borrow().is_stable(7));
 
     replace_disks(&mut cluster, &[5, 6, 7]).await;
     assert!(objects.iter().any(|(blob, _)| count_copies(&cluster, &blob.handle().hash) == 0));

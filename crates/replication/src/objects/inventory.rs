@@ -9,12 +9,13 @@
 use super::ObjectRecord;
 use crate::Unavailable;
 use crate::messages::{Inventory, ReadInventory};
-use crate::placement::{SegmentCache, is_voting};
-use crate::records::Record;
+use crate::placement::{SegmentCache, is_development_cluster, is_voting};
+use crate::records::{Record, Redundancy, may_overlook_record};
 use crate::state::{State, log_storage_error};
 use futures::future::join_all;
 use hashfold_model::{
-    ClusterView, Hash, Kind, Map, Member, NodeIndex, Position, REPLICA_COUNT, Set, TenantId,
+    ClusterView, Hash, HashRange, Kind, Map, Member, NodeIndex, Position, REPLICA_COUNT, Set,
+    TenantId,
 };
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -22,19 +23,48 @@ const PAGE_RECORD_COUNT: usize = 32_768;
 /// A round is repeated after a failed call, and after a reply from a damaged table.
 const MAX_ROUND_COUNT: usize = REPLICA_COUNT + 2;
 
-/// Whether all three replicas of some segment may be outside `complete_nodes`.
-fn has_uncounted_segment(view: &ClusterView, complete_nodes: &Set<NodeIndex>) -> bool {
-    let stability = view.stability();
-    // A member that was down or is new may lack the records of its segments.
-    let is_holder = |member: &Member| match complete_nodes.contains(&member.index) {
-        true => member.can_hold_replicas() && stability.is_stable(member.index),
-        false => stability.may_have_records(member),
-    };
-    let get_next = |position: &Position| view.get_segment_bounds(*position).1.checked_add(1);
-    std::iter::successors(Some(0), get_next).any(|position| {
+/// Whether some record may be only on members outside `answering_nodes`. A sum considers only the
+/// holders, but a list of trees also their substitutes.
+fn has_uncounted_segment(
+    view: &ClusterView,
+    answering_nodes: &Set<NodeIndex>,
+    damaged_nodes: &Set<NodeIndex>,
+    lists_trees: bool,
+) -> bool {
+    let (stability, is_silent) = (view.stability(), |node| !answering_nodes.contains(&node));
+    let silent_members = view.members().iter().filter(|member| {
+        is_silent(member.index) && stability.may_have_records_in(member, (0, Position::MAX))
+    });
+    let is_uncounted = |segment @ (position, _): HashRange| {
+        if lists_trees {
+            let (candidates, full) = (view.list_candidates(position), Redundancy::Full);
+            return is_development_cluster(view)
+                || may_overlook_record(
+                    view,
+                    position,
+                    &candidates,
+                    is_silent,
+                    damaged_nodes,
+                    full,
+                );
+        }
+        let is_complete = |node: &NodeIndex| {
+            !is_silent(*node)
+                && !damaged_nodes.contains(node)
+                && !stability.has_lost_disk_in(*node, segment)
+        };
+        // A member that was down or is new may lack the records of its segments.
+        let is_holder = |member: &Member| match is_complete(&member.index) {
+            true => view.is_stable_holder(member, segment),
+            false => stability.may_have_records_in(member, segment),
+        };
         let holders = view.select_nodes(position, REPLICA_COUNT, is_holder);
-        !holders.iter().any(|node| complete_nodes.contains(node))
-    })
+        !holders.iter().any(is_complete)
+            && (holders.len() == REPLICA_COUNT || is_development_cluster(view))
+    };
+    silent_members
+        .map(|member| view.compute_reach(member.index))
+        .any(|reach| reach.iter().flat_map(|range| view.iterate_segments(range)).any(is_uncounted))
 }
 
 impl State {
@@ -76,7 +106,11 @@ impl State {
                 excluded_nodes,
                 listed_prefixes: listed_prefixes.clone(),
                 view_version: view.version(),
-                stability: view.stability().clone(),
+                unstable_nodes: members
+                    .iter()
+                    .map(|m| m.index)
+                    .filter(|node| !view.is_stable(*node))
+                    .collect(),
             };
             let is_large = lists_trees || !view.stability().is_confirmed();
             let size_bytes = if is_large { 64 << 20 } else { 8 * listed_prefixes.len() as u64 };
@@ -97,17 +131,10 @@ impl State {
                 if damaged_nodes.len() > known_count {
                     continue;
                 }
-                let absent_count =
-                    members.iter().filter(|m| view.stability().may_have_records(m)).count()
-                        - nodes.len();
-                let incomplete_count = replies.iter().flatten().filter(|r| r.is_incomplete).count();
-                // A record whose replicas are all silent would be missed.
-                let replica_count = router.get_required_count(1);
                 let answers = nodes.iter().zip(replies.iter().flatten());
-                let complete_nodes = answers.filter(|(_, r)| !r.is_incomplete).map(|(n, _)| *n);
-                if absent_count > 0
-                    && absent_count + incomplete_count >= replica_count
-                    && (lists_trees || has_uncounted_segment(view, &complete_nodes.collect()))
+                let incomplete = answers.filter(|(_, r)| r.is_incomplete).map(|(node, _)| *node);
+                let answering_nodes = nodes.iter().copied().collect();
+                if has_uncounted_segment(view, &answering_nodes, &incomplete.collect(), lists_trees)
                 {
                     return Err(Unavailable);
                 }
@@ -134,20 +161,20 @@ impl State {
 
     fn scan_inventory(&self, request: &ReadInventory) -> Option<Inventory> {
         let view = Some(self.get_view()).filter(|view| view.version() == request.view_version)?;
-        let is_summing = |node: &NodeIndex| {
-            request.stability.is_stable(*node) && !request.excluded_nodes.contains(node)
-        };
+        let is_stable = |node: &NodeIndex| request.unstable_nodes.binary_search(node).is_err();
+        let is_summing =
+            |node: &NodeIndex| is_stable(node) && !request.excluded_nodes.contains(node);
         let mut segments = SegmentCache::new(&view, |position: Position| {
             // A node that took the position over from a changed member may not have its records yet.
             let mut holders = view.select_nodes(position, REPLICA_COUNT, |member| {
-                member.can_hold_replicas() || !request.stability.is_stable(member.index)
+                member.can_hold_replicas() || !is_stable(&member.index)
             });
             let current_holders = view.select_holders(position);
             holders.retain(|node| current_holders.contains(node));
             let (segment, _) = view.get_segment_bounds(position);
             (segment, holders.iter().any(is_summing), !holders.contains(&self.local_index))
         });
-        let is_incomplete = self.is_incomplete(&self.object_table);
+        let is_incomplete = self.object_table.table.has_lost_data();
         let mut inventory = Inventory { is_incomplete, ..Inventory::default() };
         let (mut next_key, mut segment_sums) = (Some(Hash::default()), BTreeMap::new());
         while let Some(start) = next_key {

@@ -4,10 +4,9 @@
 //! records announces their ranges, and the holder's misses in them send a reader to another holder.
 //! A handoff that keeps up is never announced.
 
-use super::PositionRange;
 use crate::messages::AnnounceBacklog;
 use crate::state::State;
-use hashfold_model::{NodeIndex, Position};
+use hashfold_model::{HashRange, NodeIndex, Position};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep};
 
@@ -19,11 +18,11 @@ const ANNOUNCEMENT_LIFETIME: Duration = Duration::from_secs(3);
 #[derive(Default)]
 pub struct Backlog {
     /// Each sender's latest announcement, in ascending order, with its expiry.
-    announcements: BTreeMap<NodeIndex, (Vec<PositionRange>, Instant)>,
+    announcements: BTreeMap<NodeIndex, (Vec<HashRange>, Instant)>,
 }
 
 impl Backlog {
-    fn replace_ranges(&mut self, sender: NodeIndex, ranges: Vec<PositionRange>) {
+    fn replace_ranges(&mut self, sender: NodeIndex, ranges: Vec<HashRange>) {
         let now = Instant::now();
         self.announcements.insert(sender, (ranges, now + ANNOUNCEMENT_LIFETIME));
         self.announcements.retain(|_, (ranges, expiry)| !ranges.is_empty() && *expiry > now);
@@ -62,7 +61,7 @@ pub fn start_announcements(state: &Arc<State>) {
 fn announce_backlog(state: &State, previous_holders: Vec<NodeIndex>) -> Vec<NodeIndex> {
     let Some(router) = state.create_repair_router() else { return Vec::new() };
     let written_ranges = state.step_table.populated_ranges.lock().list_written();
-    let mut announcements = BTreeMap::<NodeIndex, Vec<PositionRange>>::new();
+    let mut announcements = BTreeMap::<NodeIndex, Vec<HashRange>>::new();
     for range in written_ranges {
         let holders = router.view().select_holders(range.0);
         if !holders.contains(&state.local_index) {

@@ -2,7 +2,6 @@
 
 mod backlog;
 mod client;
-mod confirmation;
 mod fast_read;
 mod hedging;
 mod overflow;
@@ -14,10 +13,9 @@ mod search;
 pub use backlog::start_announcements;
 pub use hedging::HedgePolicy;
 pub use packed::{EntryPacker, PackedEntries, PackedKeys};
-pub use ranges::{PopulatedRanges, PositionRange};
+pub use ranges::PopulatedRanges;
 pub use replica::{RecordTable, register_handlers};
-pub use search::Redundancy;
-pub use search::is_unreachable;
+pub use search::{Redundancy, is_unreachable, may_overlook_record};
 
 use crate::state::State;
 use hashfold_model::{Hash, StepRecord, wire};
@@ -105,12 +103,6 @@ impl State {
             TableId::Steps => &self.step_table,
             TableId::Objects => &self.object_table,
         }
-    }
-
-    /// Whether `replica` may lack records that this node has acknowledged.
-    pub fn is_incomplete(&self, replica: &RecordTable) -> bool {
-        replica.table.has_lost_data()
-            || self.view.borrow().stability().has_lost_disk(self.local_index)
     }
 
     /// Reports without delaying the caller, which is not the writer and acknowledges nothing.

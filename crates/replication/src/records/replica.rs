@@ -6,7 +6,7 @@ use crate::messages::{FoundRecords, ReadRecords, WriteRecords};
 use crate::objects::ObjectRecord;
 use crate::placement::SegmentCache;
 use crate::state::{State, log_storage_error};
-use hashfold_model::{Hash, NodeIndex, Set, StepRecord};
+use hashfold_model::{ChangeId, Hash, NodeIndex, Set, StepRecord};
 use hashfold_store::{Disk, Table, TableOptions, Update};
 use hashfold_transport::Tasks;
 use parking_lot::Mutex;
@@ -39,7 +39,6 @@ impl RecordTable {
 pub fn register_handlers(state: &Arc<State>) {
     state.serve(handle_write);
     state.serve(handle_read);
-    state.serve(super::confirmation::handle_status_request);
 }
 
 async fn handle_write(
@@ -154,16 +153,20 @@ async fn handle_read(
     let read_records = move |state: &Arc<State>| {
         let (replica, keys) = (state.get_table(request.table), request.keys.unpack()?);
         // First, since repair may complete the replica just after the read.
-        let is_incomplete = state.is_incomplete(replica);
+        let is_incomplete = replica.table.has_lost_data();
         let (mut reply, mut missed_positions) = (EntryPacker::default(), Vec::new());
         log_storage_error(replica.table.read_batch(&keys, |offset, value| match value {
             Some(value) => reply.push(offset, value),
             None => missed_positions.push(keys[offset].get_prefix()),
         }))?;
+        let view = state.get_view();
+        let disk_loss = view.stability().find_change(ChangeId::DiskLoss(state.local_index));
+        let awaits_repair =
+            disk_loss.is_some_and(|loss| missed_positions.iter().any(|p| loss.ranges.contains(*p)));
         Some(FoundRecords {
             entries: reply.finish(),
-            is_incomplete: is_incomplete || state.is_incomplete(replica),
-            has_backlog: replica.backlog.lock().contains_any(&missed_positions),
+            is_incomplete: is_incomplete || replica.table.has_lost_data(),
+            has_backlog: awaits_repair || replica.backlog.lock().contains_any(&missed_positions),
         })
     };
     state.run_work(size_bytes, read_records).await

@@ -1,7 +1,7 @@
 //! Decides which nodes a thorough read asks, and when their answers prove that a key is absent.
 //!
-//! An acknowledged record is on three of the `candidates`. It can be overlooked only if each of
-//! the three is silent or has lost data, and it can return only from a silent one.
+//! An acknowledged record has a full set of replicas among the `candidates`. It can be overlooked
+//! only if each of them is silent or has lost data, and it can return only from a silent one.
 
 use crate::placement::{Router, has_voted, is_development_cluster, is_voting};
 use hashfold_model::{
@@ -46,30 +46,36 @@ pub struct Search {
 /// Whether a record that no answering node has may be on a silent one.
 pub fn may_overlook_record(
     view: &ClusterView,
+    position: Position,
     candidates: &Candidates,
     is_silent: impl Fn(NodeIndex) -> bool,
     incomplete_nodes: &Set<NodeIndex>,
     redundancy: Redundancy,
 ) -> bool {
+    if candidates.is_truncated || !candidates.nodes.iter().any(|node| is_silent(*node)) {
+        return candidates.is_truncated;
+    }
+    let segment = view.get_segment_bounds(position);
     let is_doubtful = |node: &&NodeIndex| {
         is_silent(**node)
-            || view.stability().has_lost_disk(**node)
+            || view.stability().has_lost_disk_in(**node, segment)
             || incomplete_nodes.contains(*node)
     };
-    let doubtful_count =
-        candidates.nodes.iter().filter(is_doubtful).count() + candidates.removed_count;
-    let copy_count = match redundancy {
-        Redundancy::Full | Redundancy::AllHoldersExcept(_) => REPLICA_COUNT,
-        Redundancy::Degraded => REPLICA_COUNT - 1,
-    };
-    candidates.is_truncated
-        || candidates.nodes.iter().any(|node| is_silent(*node)) && doubtful_count >= copy_count
+    let doubtful = candidates.nodes.iter().filter(is_doubtful).chain(&candidates.removed_nodes);
+    let doubtful_nodes: NodeList = doubtful.copied().collect();
+    match redundancy {
+        Redundancy::Full | Redundancy::AllHoldersExcept(_) => {
+            doubtful_nodes.len() >= REPLICA_COUNT
+                && !view.has_always_lacked_domain_spread(position, &doubtful_nodes)
+        }
+        Redundancy::Degraded => doubtful_nodes.len() >= REPLICA_COUNT - 1,
+    }
 }
 
 /// Whether the nodes that `view` marks as down may have the only replicas at `position`.
 pub fn is_unreachable(view: &ClusterView, position: Position) -> bool {
     let (candidates, is_down) = (view.list_candidates(position), |node| !view.is_up(node));
-    may_overlook_record(view, &candidates, is_down, &Set::default(), Redundancy::Full)
+    may_overlook_record(view, position, &candidates, is_down, &Set::default(), Redundancy::Full)
 }
 
 impl Search {
@@ -93,7 +99,8 @@ impl Search {
         let candidates = view.list_candidates(position);
         let mut likely_nodes = candidates.nodes.clone();
         if candidates.is_truncated {
-            let is_stable_holder = |member: &_| view.is_stable_holder(member);
+            let segment = view.get_segment_bounds(position);
+            let is_stable_holder = |member: &_| view.is_stable_holder(member, segment);
             likely_nodes.extend(view.select_nodes(position, SEARCH_WIDTH, is_stable_holder));
         }
         let mut nodes = view.select_nodes(position, SEARCH_WIDTH, |member| {
@@ -115,10 +122,11 @@ impl Search {
 
     /// The nodes that have been holders in every view since the last confirmed repair.
     fn list_continuous_holders(&self, view: &ClusterView) -> NodeList {
-        let count = REPLICA_COUNT.saturating_sub(self.candidates.removed_count);
+        let count = REPLICA_COUNT.saturating_sub(self.candidates.removed_nodes.len());
         let is_candidate = |member: &Member| self.candidates.nodes.contains(&member.index);
         let mut nodes = view.select_nodes(self.position, count, is_candidate);
-        nodes.retain(|node| self.holders.contains(node) && view.is_stable(*node));
+        let (stability, segment) = (view.stability(), view.get_segment_bounds(self.position));
+        nodes.retain(|node| self.holders.contains(node) && stability.is_stable_in(*node, segment));
         nodes
     }
 
@@ -146,8 +154,14 @@ impl Search {
             return true;
         }
         // The view of a starting node has no candidates.
-        !may_overlook_record(view, &self.candidates, is_silent, incomplete_nodes, redundancy)
-            && self.candidates.nodes.iter().any(has_answered)
+        !may_overlook_record(
+            view,
+            self.position,
+            &self.candidates,
+            is_silent,
+            incomplete_nodes,
+            redundancy,
+        ) && self.candidates.nodes.iter().any(has_answered)
             && self.replica_sets.iter().all(|set| set.iter().any(has_answered))
     }
 }

@@ -52,7 +52,8 @@ async fn handle_status_request(
         is_pending: is_view_outdated
             || changes.contains(sender)
             || changes.contains(state.local_index),
-        is_incomplete: TABLES.into_iter().any(|table| state.is_incomplete(state.get_table(table))),
+        is_incomplete: state.has_damaged_table()
+            || state.get_view().stability().iterate_lost_nodes().any(|n| n == state.local_index),
     })
 }
 

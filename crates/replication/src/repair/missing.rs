@@ -4,7 +4,7 @@
 //! a repair that concerns one of the object's holders.
 
 use super::Pacer;
-use super::changes::Changes;
+use super::changes::RepairPlan;
 use crate::messages::FindCopies;
 use crate::objects::{GrantState, ObjectRecord};
 use crate::records::Record;
@@ -167,16 +167,16 @@ fn has_original_holder(view: &ClusterView, record: &ObjectRecord) -> bool {
     members.any(|member| member.is_up && member.incarnation == 0)
 }
 
-/// Checks the local records that `changes` may concern. Returns false after a storage error.
-pub async fn find_missing_objects(state: &Arc<State>, changes: &Changes) -> bool {
+/// Checks the local records that the changes of `plan` may concern. Returns false after a storage error.
+pub async fn find_missing_objects(state: &Arc<State>, plan: &RepairPlan) -> bool {
     let view = state.get_view();
     let is_doubtful = |record: &ObjectRecord| {
         let holders = &record.placement.holders;
-        changes.contains(state.local_index)
+        plan.contains(state.local_index)
             || !has_original_holder(&view, record)
-            || holders.iter().any(|node| changes.contains(*node))
+            || holders.iter().any(|node| plan.contains(*node))
     };
-    let (mut pacer, mut next_key) = (Pacer::for_changes(changes), Some(Hash::default()));
+    let (mut pacer, mut next_key) = (Pacer::for_plan(plan), Some(Hash::default()));
     while let Some(start) = next_key {
         let scan =
             move |state: &Arc<State>| state.object_table.table.scan(start, PAGE_RECORD_COUNT);

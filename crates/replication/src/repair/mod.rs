@@ -3,6 +3,7 @@
 //! - *Handoff* moves what this node holds but should not, and then drops it. It forwards a
 //!   substitute's writes (I6), and rebalances after a join, a drain or a return.
 //! - *Repair* compares what this node holds with the other holders after one of them changed.
+//! - *Confirmation* collects from the nodes in which ranges they have repaired each change.
 //! - *Missing objects*, which have a record but no copy, are counted after each repair.
 //! - *Scrub* finds corrupt copies that nobody reads.
 //!
@@ -16,6 +17,7 @@
 //! Three copies therefore remain, whatever views the nodes have. `tests/drop_model.rs` checks this.
 
 mod changes;
+mod confirmation;
 mod damage;
 mod missing;
 mod objects;
@@ -23,13 +25,15 @@ mod pacer;
 mod records;
 mod scrub;
 
+pub use confirmation::RepairTracker;
+
 use crate::messages::RequestRepair;
 use crate::placement::Router;
 use crate::records::TableId;
 use crate::state::State;
 use crate::{Health, TransferMeter};
-use changes::{Cause, Changes};
-use hashfold_model::{Hash, Map, MemberRole, NodeIndex};
+use changes::{Cause, Changes, Onset, RepairPlan};
+use hashfold_model::{ChangeId, Hash, HashRangeSet, Map, MemberRole, NodeIndex};
 use pacer::Pacer;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
@@ -57,8 +61,8 @@ pub struct RepairState {
     changes: Mutex<Changes>,
     /// The last view whose changes are in `changes`.
     watched_view_version: AtomicU64,
-    /// The last view in which this node has no record that a search would not ask it for.
-    placed_view_version: AtomicU64,
+    /// The ranges whose last repair has failed.
+    failed_ranges: Mutex<HashRangeSet>,
     /// Has a further reference for each request for a repair that a neighbour has not received.
     pending_requests: Arc<()>,
     missing_objects: Mutex<BTreeMap<Hash, missing::MissingObject>>,
@@ -101,10 +105,6 @@ impl RepairState {
         self.mark_counts.lock().contains_key(hash)
     }
 
-    pub fn get_placed_view_version(&self) -> u64 {
-        self.placed_view_version.load(SeqCst)
-    }
-
     fn get_watched_view_version(&self) -> u64 {
         self.watched_view_version.load(SeqCst)
     }
@@ -136,6 +136,9 @@ impl Drop for DropMarks<'_> {
 
 pub fn start_tasks(state: &Arc<State>) {
     state.serve(handle_repair_request);
+    // The disk may be older than the peers know, and the node forgot which repairs were pending.
+    state.schedule_repair(state.local_index, Cause::Return);
+    state.serve(confirmation::handle_progress_request);
     state.serve(records::handle_compare);
     state.serve(missing::handle_find_copies);
     state.tasks.spawn(missing::recheck_missing_objects(state.clone()));
@@ -169,7 +172,15 @@ impl State {
             && self.store.get_usage().durable_count == 0
     }
 
+    fn has_damaged_table(&self) -> bool {
+        TABLES.into_iter().any(|table| self.get_table(table).table.has_lost_data())
+    }
+
     fn schedule_repair(&self, node: NodeIndex, cause: Cause) {
+        self.schedule_change(node, cause, Onset::default());
+    }
+
+    fn schedule_change(&self, node: NodeIndex, cause: Cause, onset: Onset) {
         // As while a cluster forms: this node has nothing that another could lack.
         if self.is_empty() {
             return;
@@ -178,7 +189,13 @@ impl State {
             Cause::Absence | Cause::Return | Cause::Scrub => self.options.repair_grace_period,
             Cause::DataLoss | Cause::NewPlacement => MIN_RETRY_DELAY,
         };
-        self.repair.changes.lock().insert(node, cause, Instant::now() + delay);
+        // Data outside this node's own reach is no replica that counts, and its handoff moves it.
+        let view = self.get_view();
+        let ranges = match node == self.local_index {
+            true => HashRangeSet::create_full(),
+            false => view.compute_reach(node).intersection(&view.compute_reach(self.local_index)),
+        };
+        self.repair.changes.lock().insert(node, cause, onset, ranges, delay);
         self.repair.repair_request.notify_one();
     }
 
@@ -231,6 +248,11 @@ impl State {
 }
 
 impl crate::Replication {
+    /// The nodes whose changes this one has yet to repair, or to check for missing objects.
+    pub fn list_unrepaired_nodes(&self) -> Vec<NodeIndex> {
+        self.state.repair.changes.lock().list_nodes()
+    }
+
     /// Starts the comparisons with restarted nodes now, because an operator waits for them.
     pub fn expedite_repairs(&self) {
         if self.state.repair.changes.lock().expedite_returns(Instant::now()) {
@@ -250,26 +272,30 @@ async fn handle_repair_request(
 }
 
 async fn watch_view(state: Arc<State>) {
-    let mut receiver = state.view.clone();
-    let mut view = receiver.borrow_and_update().clone();
+    let (mut receiver, mut view) = (state.view.clone(), Arc::default());
     loop {
+        let previous_view = std::mem::replace(&mut view, receiver.borrow_and_update().clone());
+        for (node, cause) in changes::compare_views(&previous_view, &view) {
+            let change = view.stability().find_change(ChangeId::Placement(node));
+            let view_version = change.map_or(view.version(), |change| change.view_version);
+            let time = previous_view.is_up(state.local_index).then(Instant::now);
+            state.schedule_change(node, cause, Onset { view_version, time });
+            // A mass failure changes a thousand members in one view.
+            tokio::task::coop::consume_budget().await;
+        }
         state.repair.watched_view_version.store(view.version(), SeqCst);
         if state.is_empty() {
             for handoff in [&state.repair.record_handoff, &state.repair.object_handoff] {
                 handoff.counted_view_version.fetch_max(view.version(), SeqCst);
             }
-            state.repair.placed_view_version.fetch_max(view.version(), SeqCst);
         }
         // Dates the view in the placement history.
         state.create_router();
         state.repair.request_record_handoff();
         state.repair.request_object_handoff();
-        if receiver.changed().await.is_err() {
+        // A confirmation moves no data.
+        if receiver.wait_for(|next| next.version() != view.version()).await.is_err() {
             return;
-        }
-        let previous_view = std::mem::replace(&mut view, receiver.borrow_and_update().clone());
-        for (node, cause) in changes::compare_views(&previous_view, &view) {
-            state.schedule_repair(node, cause);
         }
     }
 }
@@ -301,17 +327,25 @@ async fn run_handoffs<F: Future<Output = bool>>(
     }
 }
 
-/// Returns whether all `changes` are repaired.
-async fn repair_changes(state: &Arc<State>, changes: &Changes) -> bool {
+/// Returns whether all of `plan` has succeeded.
+async fn run_pass(state: &Arc<State>, plan: &RepairPlan) -> bool {
     let Some(router) = state.create_repair_router() else { return false };
-    // Records first: they are small, and objects are found through them.
-    let has_all_records = records::repair_records(state, &router, changes).await;
-    let has_all_objects = objects::repair_objects(state, router, changes).await;
-    missing::find_missing_objects(state, changes).await && has_all_objects && has_all_records
+    let mut failed_ranges = HashRangeSet::default();
+    if !plan.ranges.is_empty() {
+        // Records first: they are small, and objects are found through them.
+        failed_ranges = records::repair_records(state, &router, plan).await;
+        failed_ranges = failed_ranges.union(&objects::repair_objects(state, router, plan).await);
+    }
+    let has_checked_records =
+        !plan.has_due_changes() || missing::find_missing_objects(state, plan).await;
+    state.repair.changes.lock().record_pass(plan, &failed_ranges, has_checked_records);
+    let mut known_failures = state.repair.failed_ranges.lock();
+    *known_failures = known_failures.difference(&plan.ranges).union(&failed_ranges);
+    has_checked_records && failed_ranges.is_empty()
 }
 
 async fn wait_for_due_loss(state: &State) {
-    while state.repair.changes.lock().find_due_losses(Instant::now()).is_none() {
+    while !state.repair.changes.lock().has_due_loss(Instant::now()) {
         sleep(MIN_RETRY_DELAY).await;
     }
 }
@@ -330,20 +364,18 @@ async fn run_repairs(state: Arc<State>) {
         if due_time > Instant::now() && timeout_at(due_time, request.notified()).await.is_ok() {
             continue;
         }
-        let mut due_changes = state.repair.changes.lock().select_due(Instant::now());
-        let losses = due_changes.find_due_losses(Instant::now());
-        let has_losses = losses.is_some();
-        if let Some(losses) = losses.filter(|_| !has_loss_pass_failed) {
-            due_changes = losses;
-        }
+        let (changes, now) = (state.repair.changes.lock().clone(), Instant::now());
+        let create_plan = move |state: &Arc<State>| {
+            changes.create_plan(&state.get_view(), now, !has_loss_pass_failed)
+        };
+        let plan = state.run_blocking(create_plan).await;
         let is_complete = tokio::select! {
             biased;
-            is_complete = repair_changes(&state, &due_changes) => is_complete,
-            () = wait_for_due_loss(&state), if !has_losses => continue,
+            is_complete = run_pass(&state, &plan) => is_complete,
+            () = wait_for_due_loss(&state), if !plan.has_data_loss => continue,
         };
-        has_loss_pass_failed = has_losses && !is_complete;
+        has_loss_pass_failed = plan.has_data_loss && !is_complete;
         if is_complete {
-            state.repair.changes.lock().remove_unchanged(&due_changes);
             retry_delay = MIN_RETRY_DELAY;
             // Those passes also count what is still under-replicated.
             state.repair.request_record_handoff();

@@ -4,7 +4,7 @@
 //! concurrent requests, so the holders need not agree on who repairs.
 
 use super::Pacer;
-use super::changes::{Cause, Changes, compare_views};
+use super::changes::RepairPlan;
 use super::records::substitutes::{Failures, list_candidates};
 use crate::objects::{ObjectRecord, Offer, Placement};
 use crate::placement::{Router, SEARCH_WIDTH, SegmentCache};
@@ -12,7 +12,7 @@ use crate::quorum::split_by_size;
 use crate::state::{State, log_storage_error};
 use crate::transfer::estimate_length;
 use hashfold_model::{
-    Handle, Hash, Map, MemberRole, NodeIndex, NodeList, Position, REPLICA_COUNT, Set,
+    Handle, Hash, HashRangeSet, Map, MemberRole, NodeIndex, NodeList, Position, REPLICA_COUNT, Set,
 };
 use hashfold_store::Replica;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -70,7 +70,9 @@ struct Pass<'a> {
     failed_replicas: Vec<Replica>,
     /// The copies whose last attempt failed.
     failure_count: u64,
-    /// Those of them that stay as the last required replica, because a holder has refused its own.
+    /// The segments of those that were tried again.
+    failed_ranges: HashRangeSet,
+    /// The failed copies that stay as the last required replica, because a holder has refused its own.
     substitute_count: u64,
 }
 
@@ -104,7 +106,8 @@ pub async fn hand_off_objects(state: Arc<State>, router: Router) -> bool {
         }
     }
     let substitute_count = pass.substitute_count;
-    misplaced_count += pass.finish().await;
+    pass.process_deferred_replicas().await;
+    misplaced_count += pass.failure_count;
     if misplaced_count == 0 {
         *state.repair.unrecorded_copies.lock() = Map::default();
     }
@@ -114,35 +117,34 @@ pub async fn hand_off_objects(state: Arc<State>, router: Router) -> bool {
     misplaced_count == 0 && !scanner.has_failed
 }
 
-/// Returns whether every affected local object is now on all its holders.
-pub async fn repair_objects(state: &Arc<State>, router: Router, changes: &Changes) -> bool {
+/// Copies the local objects in the ranges of `plan` to their holders. Returns the ranges in which it
+/// has failed.
+pub async fn repair_objects(state: &Arc<State>, router: Router, plan: &RepairPlan) -> HashRangeSet {
     // The first view orders the whole pass, or objects would move into a class that it has scanned.
     let view = &router.view().clone();
-    let all_changes = state.repair.changes.lock().clone();
-    let is_affected = changes.create_filter(&all_changes, view);
-    let mut pass = Pass::new(state, Arc::new(router), Pacer::for_changes(changes), false);
+    let changes = state.repair.changes.lock().clone();
+    let mut pass = Pass::new(state, Arc::new(router), Pacer::for_plan(plan), false);
     let mut lost_copy_counts = SegmentCache::new(view, |position| {
-        is_affected(position).then(|| all_changes.count_lost_copies(view, position))
+        let is_affected = plan.ranges.overlaps(view.get_segment_bounds(position));
+        is_affected.then(|| changes.count_lost_copies(view, position).min(REPLICA_COUNT - 1))
     });
-    let mut is_complete = true;
     // Fewest copies first.
-    for lost_copy_count in [2, 1, 0] {
+    for lost_copy_count in (0..REPLICA_COUNT).rev() {
         let mut scanner = ReplicaScanner::new();
         while let Some(mut page) = scanner.read_page(state).await {
             pass.pacer.reserve_bytes(state, page.len() as u64 * LISTING_COST_BYTES).await;
-            page.retain(|replica| {
-                lost_copy_counts
-                    .get(replica.position)
-                    .is_some_and(|count| count.min(2) == lost_copy_count)
-            });
+            page.retain(|replica| *lost_copy_counts.get(replica.position) == Some(lost_copy_count));
             pass.process_page(page).await;
             if pass.is_view_outdated() {
-                return false;
+                return plan.ranges.clone();
             }
         }
-        is_complete &= !scanner.has_failed;
+        if scanner.has_failed {
+            return plan.ranges.clone();
+        }
     }
-    pass.finish().await == 0 && is_complete
+    pass.process_deferred_replicas().await;
+    pass.failed_ranges
 }
 
 impl State {
@@ -164,24 +166,21 @@ impl<'a> Pass<'a> {
             revoked_replicas: Vec::new(),
             failed_replicas: Vec::new(),
             failure_count: 0,
+            failed_ranges: HashRangeSet::default(),
             substitute_count: 0,
         }
     }
 
-    /// A repair outlasts failures and returns, or one node in a crash loop would restart it without
-    /// end. Each of them schedules its own repair.
+    /// A repair outlasts the changes of other nodes, which would restart it without end in a large
+    /// cluster. Each of them schedules its own repair.
     fn is_view_outdated(&self) -> bool {
         let view = self.state.get_view();
-        let is_transient = |(node, cause): &(NodeIndex, Cause)| {
-            matches!(cause, Cause::Absence | Cause::Return) && *node != self.state.local_index
-        };
-        !Arc::ptr_eq(self.router.view(), &view)
-            && (self.drops_copies
-                || !compare_views(self.router.view(), &view).iter().all(is_transient))
+        view.version() != self.router.view().version()
+            && (self.drops_copies || !view.is_up(self.state.local_index))
     }
 
     fn update_router(&mut self) {
-        if !Arc::ptr_eq(self.router.view(), &self.state.get_view()) {
+        if self.router.view().version() != self.state.get_view().version() {
             let router = self.state.create_router();
             // Views only advance, so this check also covers the one of `router`.
             if !self.is_view_outdated() {
@@ -195,12 +194,6 @@ impl<'a> Pass<'a> {
         if self.revoked_replicas.len() + self.failed_replicas.len() >= MAX_DEFERRED_COUNT {
             self.process_deferred_replicas().await;
         }
-    }
-
-    /// Returns the count of failures.
-    async fn finish(mut self) -> u64 {
-        self.process_deferred_replicas().await;
-        self.failure_count
     }
 
     async fn process_deferred_replicas(&mut self) {
@@ -228,6 +221,9 @@ impl<'a> Pass<'a> {
                 && !self.is_view_outdated();
             let Some(delay) = retry_delays.next().filter(|_| can_retry) else {
                 self.failure_count += replicas.len() as u64;
+                let view = self.router.view();
+                let segments = replicas.iter().map(|copy| view.get_segment_bounds(copy.position));
+                self.failed_ranges = segments.chain(self.failed_ranges.iter()).collect();
                 return;
             };
             tracing::debug!(object_count = replicas.len(), "repeating the repair of some objects");
@@ -280,7 +276,9 @@ impl<'a> Pass<'a> {
         for (((handle, position, holders), mut confirmed), record) in
             objects.into_iter().zip(confirmations).zip(records)
         {
-            if confirmed.len() < self.router.get_required_count(holders.len()) {
+            if confirmed.len() < self.router.get_required_count(holders.len())
+                || self.router.view().lacks_domain_spread(position, &confirmed)
+            {
                 let is_substitute =
                     is_dropped(&holders) && self.is_substitute(position, &holders, &confirmed);
                 self.substitute_count += u64::from(is_substitute);
@@ -373,10 +371,15 @@ impl<'a> Pass<'a> {
         for rank in REPLICA_COUNT..SEARCH_WIDTH {
             let select_substitute = |(object, confirmed): (&(_, _, NodeList), &NodeList)| {
                 let (handle, position, holders) = object;
-                let needs_substitute = confirmed.len() < holders.len()
-                    && self.failed_nodes.have_answered(router, holders);
-                let node = needs_substitute.then(|| candidates.get(*position).get(rank).copied());
-                let node = node.flatten().filter(|node| router.is_live(*node));
+                let view = router.view();
+                let node = candidates.get(*position).get(rank).copied().filter(|node| {
+                    let is_needed = confirmed.len() < holders.len()
+                        || view.lacks_domain_spread(*position, confirmed)
+                            && view.find_domain(*node) != view.find_domain(confirmed[0]);
+                    is_needed
+                        && self.failed_nodes.have_answered(router, holders)
+                        && router.is_live(*node)
+                });
                 (*handle, *position, NodeList::from_iter(node))
             };
             let substitutions = objects.iter().zip(&*confirmations).map(select_substitute);

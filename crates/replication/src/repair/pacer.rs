@@ -1,6 +1,6 @@
 //! Limits the average rate of one background task.
 
-use super::changes::Changes;
+use super::changes::RepairPlan;
 use crate::state::State;
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 use tokio::time::{Instant, sleep_until};
@@ -22,8 +22,8 @@ impl Pacer {
         Self { next_start: Instant::now(), is_busy: false, busy_rate_divisor: BUSY_RATE_DIVISOR }
     }
 
-    pub fn for_changes(changes: &Changes) -> Self {
-        match changes.has_data_loss() {
+    pub fn for_plan(plan: &RepairPlan) -> Self {
+        match plan.has_data_loss {
             true => Self { busy_rate_divisor: URGENT_BUSY_RATE_DIVISOR, ..Self::new() },
             false => Self::new(),
         }

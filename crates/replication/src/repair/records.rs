@@ -2,17 +2,16 @@
 
 pub(super) mod substitutes;
 
-use super::changes::Changes;
+use super::changes::RepairPlan;
 use super::{Pacer, TABLES};
 use crate::messages::{CompareRecords, Comparison, WriteRecords};
-use crate::placement::{Router, SEARCH_WIDTH};
-use crate::records::{ESTIMATED_RECORD_BYTES, EntryPacker, PositionRange, TableId};
+use crate::placement::Router;
+use crate::records::{ESTIMATED_RECORD_BYTES, EntryPacker, TableId};
 use crate::state::{CallFailure, State, log_storage_error};
 use bytes::Bytes;
 use futures::future::join_all;
-use hashfold_model::{ClusterView, Hash, Member, NodeIndex, NodeList, Position, Set};
+use hashfold_model::{Hash, HashRange, HashRangeSet, NodeIndex, NodeList, Position, Set};
 use hashfold_store::Update;
-use std::sync::atomic::Ordering::SeqCst;
 use std::{mem::take, sync::Arc};
 use substitutes::{Failures, Targets};
 
@@ -53,7 +52,7 @@ impl<'a> RangeScanner<'a> {
     }
 
     /// Returns the next records of the range, none at its end, or `None` on a storage error.
-    async fn read_page(&mut self, (first, last): PositionRange) -> Option<Vec<Entry>> {
+    async fn read_page(&mut self, (first, last): HashRange) -> Option<Vec<Entry>> {
         loop {
             let count_below = |entries: &[Entry], is_below: &dyn Fn(Position) -> bool| {
                 entries.partition_point(|(key, _)| is_below(key.get_prefix()))
@@ -88,7 +87,7 @@ async fn list_segments(
     state: &Arc<State>,
     router: &Router,
     table: TableId,
-) -> (Vec<(PositionRange, NodeList)>, u64) {
+) -> (Vec<(HashRange, NodeList)>, u64) {
     let view = router.view().clone();
     let list = move |state: &Arc<State>| {
         let (ranges, version) =
@@ -102,7 +101,7 @@ async fn list_segments(
 pub async fn hand_off_records(state: Arc<State>, router: Router) -> bool {
     let changes = state.repair.changes.lock().clone();
     let (mut misplaced_count, mut under_replicated_count) = (0, 0);
-    let (mut failed_nodes, mut is_searchable) = (Failures::default(), true);
+    let mut failed_nodes = Failures::default();
     for table in TABLES {
         let (segments, version) = list_segments(&state, &router, table).await;
         let mut scanner = RangeScanner::new(&state, table, Pacer::new());
@@ -120,15 +119,9 @@ pub async fn hand_off_records(state: Arc<State>, router: Router) -> bool {
                 match scanner.read_page(range).await {
                     Some(page) if page.is_empty() => break,
                     Some(page) => {
-                        is_empty = hand_off_page(
-                            &state,
-                            router.view(),
-                            table,
-                            page,
-                            &targets,
-                            &mut failed_nodes,
-                        )
-                        .await
+                        is_empty =
+                            hand_off_page(&state, &router, table, page, &targets, &mut failed_nodes)
+                                .await
                     }
                     None => is_empty = false,
                 }
@@ -137,16 +130,9 @@ pub async fn hand_off_records(state: Arc<State>, router: Router) -> bool {
                 state.get_table(table).populated_ranges.lock().remove(range, version);
             } else {
                 misplaced_count += 1;
-                let searched_nodes =
-                    router.view().select_nodes(range.0, SEARCH_WIDTH, Member::can_hold_replicas);
-                is_searchable &= searched_nodes.contains(&state.local_index);
                 under_replicated_count += u64::from(is_under_replicated);
             }
         }
-    }
-    // A holder with a full disk can block the handoff for long, but a search still finds these.
-    if is_searchable {
-        state.repair.placed_view_version.fetch_max(router.view().version(), SeqCst);
     }
     let mut health = state.repair.health.lock();
     health.misplaced_record_segment_count = misplaced_count;
@@ -157,7 +143,7 @@ pub async fn hand_off_records(state: Arc<State>, router: Router) -> bool {
 /// Returns whether every record of `page` was dropped.
 async fn hand_off_page(
     state: &Arc<State>,
-    view: &ClusterView,
+    router: &Router,
     table: TableId,
     page: Vec<Entry>,
     targets: &Targets<'_>,
@@ -166,9 +152,15 @@ async fn hand_off_page(
     let replica = state.get_table(table);
     *replica.dropping_keys.lock() = page.iter().map(|(key, _)| *key).collect();
     let send = |node| send_records(state, node, table, &page);
-    let (is_stored, failures) = targets.send_page(failed_nodes, send).await;
+    let (replicas, failures) = targets.send_page(failed_nodes, send).await;
     failed_nodes.extend(failures);
-    if !is_stored || !state.are_holders_current(view, page[0].0.get_prefix()).await {
+    let are_current = |replicas: NodeList| {
+        router.are_replicas_current(&state.get_view(), page[0].0.get_prefix(), &replicas)
+    };
+    if replicas.is_none()
+        || !state.wait_for_read_barrier().await
+        || !replicas.is_some_and(are_current)
+    {
         *replica.dropping_keys.lock() = Set::default();
         return false;
     }
@@ -207,50 +199,56 @@ async fn send_records(
     Ok(())
 }
 
-/// Returns whether the holders, or substitutes for those that refuse, now have this node's records in
-/// the affected segments. That includes segments that await their handoff, since a draining node or
-/// a substitute may have the last copy.
-pub async fn repair_records(state: &Arc<State>, router: &Router, changes: &Changes) -> bool {
-    let all_changes = state.repair.changes.lock().clone();
-    let is_affected = changes.create_filter(&all_changes, router.view());
-    let mut failed_nodes = Failures::default();
-    let mut is_complete = true;
+/// Stores this node's records in the ranges of `plan` on their holders, or on substitutes for those
+/// that refuse. That includes segments that await their handoff, since a draining node or a substitute
+/// may have the last copy. Returns the ranges in which it has failed.
+pub async fn repair_records(
+    state: &Arc<State>,
+    router: &Router,
+    plan: &RepairPlan,
+) -> HashRangeSet {
+    let (mut failed_nodes, mut results) = (Failures::default(), Vec::new());
     for table in TABLES {
         let (segments, _) = list_segments(state, router, table).await;
-        let mut scanner = RangeScanner::new(state, table, Pacer::for_changes(changes));
-        let mut pages = Vec::<(Vec<Entry>, Position)>::new();
-        for (range, _) in segments {
-            if !is_affected(range.0) {
-                continue;
-            }
+        let mut scanner = RangeScanner::new(state, table, Pacer::for_plan(plan));
+        let mut pages = Vec::<(Vec<Entry>, HashRange)>::new();
+        for (range, _) in segments.into_iter().filter(|(range, _)| plan.ranges.overlaps(*range)) {
             loop {
                 let page = scanner.read_page(range).await;
-                is_complete &= page.is_some();
+                results.extend(page.is_none().then_some((range, None)));
                 let Some(page) = page.filter(|page| !page.is_empty()) else { break };
-                pages.push((page, range.0));
+                pages.push((page, range));
                 let record_count: usize = pages.iter().map(|(page, _)| page.len()).sum();
                 if record_count >= PAGE_RECORD_COUNT || pages.len() == MAX_CONCURRENT_PAGE_COUNT {
                     let pages = take(&mut pages);
-                    is_complete &=
-                        repair_pages(state, router, table, pages, &mut failed_nodes).await;
+                    results
+                        .extend(repair_pages(state, router, table, pages, &mut failed_nodes).await);
                 }
             }
         }
-        is_complete &= repair_pages(state, router, table, pages, &mut failed_nodes).await;
+        results.extend(repair_pages(state, router, table, pages, &mut failed_nodes).await);
     }
-    is_complete
+    let is_view_current = results.is_empty() || state.wait_for_read_barrier().await;
+    let view = state.get_view();
+    results.dedup();
+    results.retain(|(range, replicas)| {
+        let replicas = replicas.as_ref().filter(|_| is_view_current);
+        !replicas.is_some_and(|replicas| router.are_replicas_current(&view, range.0, replicas))
+    });
+    results.into_iter().map(|(range, _)| range).collect()
 }
 
-/// Repairs each page on nodes that are not among `failed_nodes`. Returns whether each has enough copies.
+/// Repairs each page on nodes that are not among `failed_nodes`. Returns each page's segment, with
+/// its replicas if they are enough.
 async fn repair_pages(
     state: &Arc<State>,
     router: &Router,
     table: TableId,
-    pages: Vec<(Vec<Entry>, Position)>,
+    pages: Vec<(Vec<Entry>, HashRange)>,
     failed_nodes: &mut Failures,
-) -> bool {
+) -> Vec<(HashRange, Option<NodeList>)> {
     let skipped_nodes = &*failed_nodes;
-    let repairs = pages.into_iter().map(|(page, position)| async move {
+    let repairs = pages.into_iter().map(|(page, range)| async move {
         let size_bytes = page.len() as u64 * ESTIMATED_RECORD_BYTES;
         let compute = |_: &Arc<State>| (page.iter().map(compute_fingerprint).collect(), page);
         let (fingerprints, page): (Vec<u64>, _) = state.run_work(size_bytes, compute).await;
@@ -261,11 +259,13 @@ async fn repair_pages(
                 false => repair_page(state, node, table, page, fingerprints).await,
             }
         };
-        Targets::new(router, position, None).send_page(skipped_nodes, send).await
+        let targets = Targets::new(router, range.0, None);
+        let (replicas, failures) = targets.send_page(skipped_nodes, send).await;
+        ((range, replicas), failures)
     });
-    let (results, failures): (Vec<bool>, Vec<_>) = join_all(repairs).await.into_iter().unzip();
+    let (results, failures): (Vec<_>, Vec<_>) = join_all(repairs).await.into_iter().unzip();
     failures.into_iter().for_each(|failures| failed_nodes.extend(failures));
-    !results.contains(&false)
+    results
 }
 
 /// Sends `node` the records of `page` that it lacks.

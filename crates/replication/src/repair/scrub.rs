@@ -32,10 +32,7 @@ pub fn start_tasks(state: &Arc<State>) {
 
 /// The nodes that share a segment with `local_index`, or would if all voters were up.
 pub fn list_neighbours(view: &ClusterView, local_index: NodeIndex) -> BTreeSet<NodeIndex> {
-    let positions = std::iter::successors(Some(0), |position| {
-        view.get_segment_bounds(*position).1.checked_add(1)
-    });
-    let holder_sets = positions.flat_map(|position| {
+    let holder_sets = view.iterate_segments((0, u64::MAX)).flat_map(|(position, _)| {
         [view.select_holders(position), view.select_nodes(position, REPLICA_COUNT, has_voted)]
     });
     let nodes = holder_sets.filter(|holders| holders.contains(&local_index)).flatten();
@@ -46,16 +43,13 @@ pub fn list_neighbours(view: &ClusterView, local_index: NodeIndex) -> BTreeSet<N
 pub async fn request_repair(state: &Arc<State>, has_lost_data: bool) {
     let _pending = state.repair.count_request();
     let local_index = state.local_index;
-    // A draining node never becomes a holder again, and a pending request blocks every confirmation.
+    // A draining node never becomes a holder again, and a pending request blocks `ok-to-stop`.
     let is_voter = |view: &Arc<ClusterView>| {
         view.find_member(local_index).is_some_and(|m| m.is_up && is_voting(m))
     };
     let Ok(view) = state.view.clone().wait_for(is_voter).await.map(|view| view.clone()) else {
         return;
     };
-    // A restart forgets whether a replacement disk had been filled.
-    let is_replacement = view.find_member(local_index).is_some_and(|m| m.incarnation > 0);
-    let has_lost_data = has_lost_data || is_replacement;
     let mut nodes = state.tasks.run_blocking(move || list_neighbours(&view, local_index)).await;
     nodes.retain(|node| state.get_view().is_up(*node));
     loop {
@@ -74,9 +68,7 @@ pub async fn request_repair(state: &Arc<State>, has_lost_data: bool) {
     }
 }
 
-/// The disk may be older than the peers know, and the node forgot which repairs were pending.
 async fn recover_from_restart(state: Arc<State>) {
-    state.schedule_repair(state.local_index, Cause::Return);
     request_repair(&state, state.store.has_lost_data()).await;
 }
 

@@ -158,20 +158,36 @@ impl TestCluster {
         let is_drained = |node| {
             view.find_member(node).is_some_and(|m| m.role == hashfold_model::MemberRole::Draining)
         };
-        stability.record_changes(view.members(), &members, is_drained);
+        stability.record_changes(view.version() + 1, view.members(), &members, is_drained);
         let view = ClusterView::new(view.version() + 1, members).with_stability(stability);
         self.view.send_replace(Arc::new(view));
     }
 
-    /// Makes all members stable if the survey of `node` permits that, as the leader does.
+    /// Records the repairs that `node` finds complete, as the leader does. Returns whether all are.
     pub async fn confirm_placement(&self, node: NodeIndex) -> bool {
-        let version = self.get_replication(node).survey_placement().await;
-        let view = self.get_view();
-        if version == Some(view.version()) {
-            self.view
-                .send_replace(Arc::new(ClusterView::new(view.version(), view.members().to_vec())));
-        }
+        let (replication, tracker) = (self.get_replication(node), &mut Default::default());
+        // A change is confirmed in part only after two rounds.
+        replication.collect_confirmations(tracker).await;
+        let (confirmations, _) = replication.collect_confirmations(tracker).await;
+        self.update_stability(|stability| {
+            confirmations.iter().for_each(|confirmation| _ = stability.confirm_repair(confirmation))
+        });
         self.get_view().stability().is_confirmed()
+    }
+
+    pub fn update_stability(&self, update: impl FnOnce(&mut hashfold_model::Stability)) {
+        let view = ClusterView::clone(&self.get_view());
+        let mut stability = view.stability().clone();
+        update(&mut stability);
+        self.view.send_replace(Arc::new(view.with_stability(stability)));
+    }
+
+    pub async fn wait_until_confirmed(&self, node: NodeIndex) {
+        let deadline = Instant::now() + Duration::from_secs(600);
+        while !self.confirm_placement(node).await {
+            assert!(Instant::now() < deadline, "timeout with {:?}", self.get_view().stability());
+            sleep(Duration::from_secs(1)).await;
+        }
     }
 
     pub fn update_member(&self, index: NodeIndex, update: impl FnOnce(&mut Member)) {

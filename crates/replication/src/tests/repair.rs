@@ -384,20 +384,15 @@ async fn a_copy_that_never_gets_a_record_is_handed_off() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn records_that_a_search_reaches_count_as_placed_while_their_handoff_is_blocked() {
+async fn a_repair_is_confirmed_while_the_handoff_of_records_that_a_search_reaches_is_blocked() {
     let cluster = TestCluster::start(5);
-    cluster.crash_node(4);
     cluster.set_up(4, false);
     cluster.get_replication(0).write_step_records(create_step_records(0..200)).await.unwrap();
     // The node counts as up, but stores nothing.
+    cluster.get_node(4).disk.set_capacity(Some(0));
     cluster.set_up(4, true);
-    let is_placed = |cluster: &TestCluster| {
-        let version = cluster.get_view().version();
-        (0..4).all(|node| {
-            cluster.get_replication(node).state.repair.get_placed_view_version() == version
-        })
-    };
-    cluster.wait_until("the records count as placed", is_placed).await;
+    assert!(!cluster.confirm_placement(0).await);
+    cluster.wait_until_confirmed(0).await;
     let get_health = |node| cluster.get_replication(node).get_health();
     assert!((0..4).any(|node| get_health(node).misplaced_record_segment_count > 0));
 }

@@ -25,8 +25,8 @@ impl Script {
         self.start_nodes(&nodes[..1]).await?;
         let running_nodes = self.cluster.list_running_nodes();
         let reports_repair = |node: &Node| {
-            let holders = node.control().get_disk_ledger().unwrap_or_default().holders;
-            holders.iter().any(|disk| disk.index == nodes[0] && disk.incarnation > 0)
+            let view = node.control().subscribe_view().borrow().clone();
+            view.find_member(nodes[0]).is_some_and(|m| m.incarnation > 0 && m.can_hold_replicas())
                 && node.get_health_report().count_pending_repairs() == 0
         };
         let repair = async {

@@ -2,6 +2,7 @@
 //!
 //! The seed still decides the settings, the data, the timing and the nodes that take requests.
 
+mod churn;
 mod failures_after_repair;
 mod full_disks;
 mod growth;
@@ -63,6 +64,8 @@ pub async fn run_script(cluster: &Arc<Cluster>, random: &mut Random) -> bool {
     };
     let result = match cluster.settings.scenario {
         Scenario::FullDisks => create_script().run_full_disks().await,
+        Scenario::SteadyChurn => create_script().run_steady_churn().await,
+        Scenario::LostDomain => create_script().run_lost_domain().await,
         Scenario::Growth => create_script().run_growth().await,
         Scenario::LiteralInputs => create_script().run_literal_inputs().await,
         Scenario::InheritedDirectory => create_script().run_inherited_directory().await,

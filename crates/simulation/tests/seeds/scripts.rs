@@ -66,6 +66,23 @@ fn removals_succeed_in_a_large_cluster_whose_nodes_have_failed_in_turn() {
     check_seeds(Scenario::SuccessiveFailures, 2);
 }
 
+fn check_seeds_with_exact_bills(scenario: Scenario, seed_count: u64) {
+    let reports =
+        collect_reports(0..seed_count, &Options { scenario: Some(scenario), ..Options::default() });
+    assert_no_violation(&reports);
+    assert!(reports.iter().all(|report| report.exact_bill_count == 1));
+}
+
+#[test]
+fn releases_quotas_bills_and_removals_are_right_under_steady_churn() {
+    check_seeds_with_exact_bills(Scenario::SteadyChurn, 4);
+}
+
+#[test]
+fn the_loss_of_a_failure_domain_blocks_nothing() {
+    check_seeds_with_exact_bills(Scenario::LostDomain, 4);
+}
+
 #[test]
 fn deletion_frees_space_after_uploads_have_filled_every_disk() {
     check_seeds(Scenario::FullDisks, 4);

@@ -46,6 +46,7 @@ impl Failures {
 /// The destinations of the records of one ring segment.
 pub struct Targets<'a> {
     router: &'a Router,
+    position: Position,
     /// Starts with the holders.
     candidates: NodeList,
 }
@@ -53,7 +54,7 @@ pub struct Targets<'a> {
 impl<'a> Targets<'a> {
     /// `last_node` must not be a holder.
     pub fn new(router: &'a Router, position: Position, last_node: Option<NodeIndex>) -> Self {
-        Self { router, candidates: list_candidates(router.view(), position, last_node) }
+        Self { router, position, candidates: list_candidates(router.view(), position, last_node) }
     }
 
     fn get_holders(&self) -> &[NodeIndex] {
@@ -66,32 +67,38 @@ impl<'a> Targets<'a> {
             && usable_nodes.count() >= self.get_holders().len()
     }
 
-    /// Calls `send` until as many nodes as there are holders have accepted. Returns whether they
-    /// have, and the new failures.
+    /// Calls `send` until as many nodes as there are holders have accepted, and span failure domains.
+    /// Returns those nodes if they have, and the new failures.
     pub async fn send_page<F: Future<Output = Result<(), CallFailure>>>(
         &self,
         known_failures: &Failures,
         send: impl Fn(NodeIndex) -> F,
-    ) -> (bool, Failures) {
-        let holders = self.get_holders();
-        let (mut missing_count, mut failures) = (holders.len(), Failures::default());
-        let mut untried_nodes = &self.candidates[..];
-        while missing_count > 0 && !untried_nodes.is_empty() {
-            let nodes;
-            (nodes, untried_nodes) = untried_nodes.split_at(missing_count.min(untried_nodes.len()));
-            let mut nodes = NodeList::from_slice(nodes);
-            nodes.retain(|node| !known_failures.contains(*node));
+    ) -> (Option<NodeList>, Failures) {
+        let (view, holders) = (self.router.view(), self.get_holders());
+        let (mut replicas, mut failures) = (NodeList::new(), Failures::default());
+        let mut untried_nodes =
+            self.candidates.iter().copied().filter(|node| !known_failures.contains(*node));
+        loop {
+            let nodes: NodeList = if replicas.len() < holders.len() {
+                untried_nodes.by_ref().take(holders.len() - replicas.len()).collect()
+            } else if view.lacks_domain_spread(self.position, &replicas) {
+                let domain = view.find_domain(replicas[0]);
+                untried_nodes.find(|node| view.find_domain(*node) != domain).into_iter().collect()
+            } else {
+                return (Some(replicas), failures);
+            };
             let replies = join_all(nodes.iter().map(|node| send(*node))).await;
-            for (node, reply) in nodes.into_iter().zip(replies) {
+            for (node, reply) in nodes.iter().zip(replies) {
                 match reply {
-                    Ok(()) => missing_count -= 1,
-                    Err(failure) => failures.insert(node, failure),
+                    Ok(()) => replicas.push(*node),
+                    Err(failure) => failures.insert(*node, failure),
                 }
             }
-            if ![known_failures, &failures].iter().all(|f| f.have_answered(self.router, holders)) {
-                break;
+            let have_answered = |failures: &Failures| failures.have_answered(self.router, holders);
+            let may_substitute = have_answered(known_failures) && have_answered(&failures);
+            if nodes.is_empty() || replicas.len() < holders.len() && !may_substitute {
+                return (None, failures);
             }
         }
-        (missing_count == 0, failures)
     }
 }

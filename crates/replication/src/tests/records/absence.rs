@@ -5,7 +5,8 @@ use crate::tests::cluster::*;
 use crate::tests::collection::TombstoneLog;
 use crate::{LocateError, PREVIOUS_VIEW_RETENTION};
 use hashfold_model::{
-    ClusterView, Hash, Member, MemberRole, NodeIndex, NodeList, Object, Position,
+    ChangeId, ClusterView, Hash, HashRangeSet, Member, MemberRole, NodeIndex, NodeList, Object,
+    Position,
 };
 use hashfold_store::Disk;
 use std::time::Duration;
@@ -62,16 +63,6 @@ async fn locate_object(
     cluster.get_replication(node).locate_objects(Some(TENANT), &[hash]).await.remove(0).map(drop)
 }
 
-async fn wait_until_confirmed(cluster: &TestCluster, node: NodeIndex) {
-    for _ in 0..600 {
-        if cluster.confirm_placement(node).await {
-            return;
-        }
-        sleep(Duration::from_secs(1)).await;
-    }
-    panic!("timeout while waiting for the confirmation of the placement");
-}
-
 /// The other tenant uploads and deletes `blob`, and every running node tries to collect it.
 async fn upload_and_delete(
     cluster: &TestCluster,
@@ -111,7 +102,7 @@ async fn a_record_that_is_not_handed_off_after_growth_keeps_its_copies() {
     assert!(!cluster.confirm_placement(node).await);
 
     start_nodes(&mut cluster, &old_holders[..1]);
-    wait_until_confirmed(&cluster, node).await;
+    cluster.wait_until_confirmed(node).await;
     assert!(cluster.is_record_placed(TableId::Objects, &hash));
     assert_eq!(locate_object(&cluster, 29, hash).await, Ok(()));
     assert_eq!(locate_object(&cluster, 29, create_key(0)).await, NOT_FOUND);
@@ -216,7 +207,7 @@ async fn nodes_that_are_down_and_repaired_do_not_prevent_a_proof() {
     for node in 5..9 {
         stop_nodes(&cluster, &[node]);
         assert!(!cluster.confirm_placement(0).await);
-        wait_until_confirmed(&cluster, 0).await;
+        cluster.wait_until_confirmed(0).await;
         assert!(objects.iter().all(|object| cluster.is_object_placed(object)));
     }
     assert_eq!(locate_object(&cluster, 0, create_key(1000)).await, NOT_FOUND);
@@ -231,7 +222,7 @@ async fn a_damaged_table_is_refilled_beside_nodes_that_are_down_and_repaired() {
         .await
         .unwrap();
     stop_nodes(&cluster, &[5, 6]);
-    wait_until_confirmed(&cluster, 0).await;
+    cluster.wait_until_confirmed(0).await;
     cluster.crash_node(1);
     let file = cluster.get_node(1).disk.open_file("object_records.log").unwrap().unwrap();
     file.truncate(1000).and_then(|()| file.sync()).unwrap();
@@ -317,7 +308,7 @@ async fn a_record_is_not_absent_after_the_failure_domains_have_changed() {
         })
     };
     set_domains(&cluster, 13);
-    wait_until_confirmed(&cluster, 0).await;
+    cluster.wait_until_confirmed(0).await;
     let final_view = create_view(16);
     let (blob, hash) =
         find_blob(|hash| list_first_nodes(&final_view, hash, 9).iter().all(|n| *n < 14));
@@ -342,7 +333,7 @@ async fn the_placement_is_confirmed_after_a_drained_node_restarts() {
     cluster.restart_node(holders[0]);
     stop_nodes(&cluster, &holders[1..]);
 
-    wait_until_confirmed(&cluster, node).await;
+    cluster.wait_until_confirmed(node).await;
     assert_eq!(cluster.get_replication(holders[0]).get_health().pending_repair_count, 0);
     assert_eq!(locate_object(&cluster, node, hash).await, Ok(()));
 }
@@ -378,4 +369,113 @@ async fn stored_bytes_are_unavailable_while_all_holders_of_a_segment_are_down() 
         }
     };
     tokio::time::timeout(std::time::Duration::from_secs(60), counting).await.unwrap();
+}
+
+/// Node `n` is in domain `n % 3`.
+fn set_three_domains(cluster: &TestCluster) {
+    cluster.update_members(|members| {
+        members.iter_mut().for_each(|m| m.failure_domain = format!("rack-{}", m.index % 3))
+    });
+}
+
+async fn count_unavailable_hashes(cluster: &TestCluster) -> usize {
+    let hashes = Vec::from_iter((1000..1200).map(create_key));
+    let results = cluster.get_replication(0).locate_objects(Some(TENANT), &hashes).await;
+    results.iter().filter(|result| **result != Err(LocateError::NotFound)).count()
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_the_keys_of_which_three_candidates_have_failed_together_stay_unavailable() {
+    let (mut cluster, down_nodes) = (TestCluster::start(20), [17, 18, 19]);
+    let replication = cluster.get_replication(0).clone();
+    replication.store_placed_objects(TENANT, create_placed_blobs(0..200)).await.unwrap();
+    stop_nodes(&cluster, &down_nodes);
+    let view = cluster.get_view();
+    sleep(2 * GRACE_PERIOD).await;
+    assert!(!cluster.confirm_placement(0).await);
+    assert!((1..50).contains(&count_unavailable_hashes(&cluster).await));
+    for hash in (1000..1200).map(create_key) {
+        let segment = view.get_segment_bounds(hash.get_prefix());
+        let candidates = view.list_candidates(segment.0).nodes;
+        let is_open = down_nodes.iter().all(|node| candidates.contains(node));
+        let expected = if is_open { UNAVAILABLE } else { NOT_FOUND };
+        assert_eq!(locate_object(&cluster, 0, hash).await, expected);
+        assert_eq!(cluster.get_view().stability().is_stable_in(17, segment), !is_open);
+    }
+    start_nodes(&mut cluster, &down_nodes[..1]);
+    cluster.wait_until_confirmed(0).await;
+    assert_eq!(count_unavailable_hashes(&cluster).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn failures_within_one_grace_period_are_confirmed_one_by_one() {
+    let cluster = TestCluster::start(12);
+    let replication = cluster.get_replication(0);
+    replication.store_placed_objects(TENANT, create_placed_blobs(0..200)).await.unwrap();
+    for node in 7..12 {
+        stop_nodes(&cluster, &[node]);
+        sleep(GRACE_PERIOD / 4).await;
+        cluster.confirm_placement(0).await;
+        assert_eq!(count_unavailable_hashes(&cluster).await, 0, "node = {node}");
+        assert_eq!(replication.measure_stored_bytes(TENANT).await, Ok(20_000), "node = {node}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_disk_is_confirmed_while_its_replacement_is_in_a_crash_loop() {
+    let mut cluster = TestCluster::start(7);
+    let replication = cluster.get_replication(0);
+    replication.store_placed_objects(TENANT, create_placed_blobs(0..200)).await.unwrap();
+    cluster.wipe_node(6);
+    for _ in 0..10 {
+        stop_nodes(&cluster, &[6]);
+        sleep(Duration::from_secs(2)).await;
+        start_nodes(&mut cluster, &[6]);
+        sleep(Duration::from_millis(100)).await;
+        assert!(!cluster.confirm_placement(0).await);
+    }
+    assert_eq!(cluster.get_view().stability().iterate_lost_nodes().count(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_is_acknowledged_only_if_it_spans_failure_domains() {
+    for is_other_domain_reachable in [false, true] {
+        let cluster = TestCluster::start(9);
+        set_three_domains(&cluster);
+        let other_nodes = [1, 2, 4, 5, 7, 8].into_iter().skip(is_other_domain_reachable.into());
+        other_nodes.for_each(|node| cluster.crash_node(node));
+        for record in create_step_records(0..30) {
+            let key = record.0;
+            let result = cluster.get_replication(0).write_step_records(vec![record]).await;
+            assert_eq!(result.is_ok(), is_other_domain_reachable);
+            let holders = cluster.list_record_holders(TableId::Steps, &key);
+            assert_eq!(holders.contains(&1), is_other_domain_reachable);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_failure_domain_prevents_no_proof_once_earlier_records_are_spread() {
+    for (is_upgrade, is_confirmed) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut cluster = TestCluster::start(12);
+        let replication = cluster.get_replication(0);
+        replication.store_placed_objects(TENANT, create_placed_blobs(0..200)).await.unwrap();
+        set_three_domains(&cluster);
+        if is_upgrade {
+            cluster.wait_until_confirmed(0).await;
+            (0..12).for_each(|node| cluster.restart_node(node));
+            cluster.update_stability(|stability| {
+                let ring = HashRangeSet::create_full();
+                stability.open_change(ChangeId::Upgrade, 1, &ring, Default::default());
+            });
+        }
+        assert!(!cluster.confirm_placement(0).await);
+        if is_confirmed {
+            cluster.wait_until_confirmed(0).await;
+        }
+        stop_nodes(&cluster, &[2, 5, 8, 11]);
+        assert_eq!(count_unavailable_hashes(&cluster).await == 0, is_confirmed);
+        sleep(2 * GRACE_PERIOD).await;
+        assert_eq!(cluster.confirm_placement(0).await, is_confirmed);
+    }
 }
