@@ -104,3 +104,6 @@ The Python rows are medians of seven writes. The new code's third run of those t
 | A tiny NetCDF file | 0.01, 0.01, 0.01 | 0.13, 0.05 |
 
 So a small write takes 0.04 to 0.19 s longer, for the syncs and the wait for readers.
+
+Creating a staging directory tested the lock of every other one beside it, and each pending `compute=False` write has two. Creating 1,000
+took 25.6 s. A process now skips its own by name, which took 0.8 s (one run each).

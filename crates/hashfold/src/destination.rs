@@ -30,7 +30,7 @@ pub fn create_directory_parser() -> impl TypedValueParser<Value = PathBuf> {
 pub enum Destination {
     /// A descriptor, device or pipe, which a rename would replace instead of writing to.
     Stream(File),
-    /// With symbolic links resolved.
+    /// Only the commit resolves its symbolic links, since one may be that of a killed commit.
     Path(PathBuf),
 }
 
@@ -46,11 +46,10 @@ impl Destination {
         }
         validate_output_path(path).map_err(io::Error::other)?;
         match fs::metadata(path) {
-            Ok(metadata) if metadata.is_file() || metadata.is_dir() => {
-                path.canonicalize().map(Self::Path)
+            Ok(metadata) if !metadata.is_file() && !metadata.is_dir() => {
+                File::options().write(true).open(path).map(Self::Stream)
             }
-            Ok(_) => File::options().write(true).open(path).map(Self::Stream),
-            Err(_) => std::path::absolute(path).map(Self::Path),
+            _ => std::path::absolute(path).map(Self::Path),
         }
     }
 }

@@ -5,7 +5,7 @@ use hashfold_model::Set;
 use rayon::prelude::*;
 use rustix::fs::{AtFlags, CWD, RenameFlags, StatxFlags};
 use std::ffi::OsString;
-use std::fs::{self, File, Metadata};
+use std::fs::{self, File, FileType, Metadata};
 use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -16,6 +16,7 @@ const THREAD_COUNT: usize = 16;
 const MAX_FSYNC_COUNT: usize = 1024;
 /// Linux's limit.
 const MAX_LINK_DEPTH: usize = 40;
+pub const STICKY_BIT: u32 = 0o1000;
 
 /// Rayon's global pool has no threads in a process that Python has forked.
 pub fn run_in_pool<T: Send>(work: impl FnOnce() -> Result<T> + Send) -> Result<T> {
@@ -74,22 +75,21 @@ pub fn list_names(directory: &Path) -> Result<impl Iterator<Item = Result<OsStri
     Ok(entries.map(move |entry| Ok(entry.with_path(directory)?.file_name())))
 }
 
-/// Each entry's path, and whether it is a directory.
-pub fn list_entries(directory: &Path) -> Result<Vec<(PathBuf, bool)>> {
+pub fn list_entries(directory: &Path) -> Result<Vec<(PathBuf, FileType)>> {
     let entries = fs::read_dir(directory).with_path(directory)?;
-    let describe_entry = |entry: fs::DirEntry| Ok((entry.path(), entry.file_type()?.is_dir()));
+    let describe_entry = |entry: fs::DirEntry| Ok((entry.path(), entry.file_type()?));
     entries.map(|entry| entry.and_then(describe_entry).with_path(directory)).collect()
 }
 
-/// `root` and everything below it.
-pub fn list_tree(root: &Path) -> Result<Vec<PathBuf>> {
-    let mut pending = vec![(root.to_owned(), root.metadata().with_path(root)?.is_dir())];
+/// `root` and the entries below it, as far as `is_selected` accepts their types.
+pub fn list_tree(root: &Path, is_selected: fn(FileType) -> bool) -> Result<Vec<PathBuf>> {
+    let mut pending = vec![(root.to_owned(), root.metadata().with_path(root)?.file_type())];
     let mut paths = Vec::new();
-    while let Some((path, is_directory)) = pending.pop() {
-        if is_directory {
+    while let Some((path, file_type)) = pending.pop() {
+        if file_type.is_dir() {
             pending.extend(list_entries(&path)?);
         }
-        paths.push(path);
+        paths.extend(is_selected(file_type).then_some(path));
     }
     Ok(paths)
 }
@@ -112,20 +112,35 @@ pub fn create_symlink(link_target: &Path, path: &Path) -> Result<()> {
     std::os::unix::fs::symlink(link_target, path).with_path(path)
 }
 
+#[derive(Clone, Copy, PartialEq)]
+pub enum Duplicate {
+    /// It has the same entries, and its symbolic links have the same text.
+    Verbatim,
+    /// It reads as the output `source` does now, from any path and after any commit.
+    Backup,
+}
+
 /// Duplicates a file or a directory by hard links, or else by copying. Returns the new inodes'
 /// paths, which are not synced.
-pub fn link_tree(source: &Path, target: &Path) -> Result<Vec<PathBuf>> {
+pub fn link_tree(source: &Path, target: &Path, duplicate: Duplicate) -> Result<Vec<PathBuf>> {
+    let is_backup = duplicate == Duplicate::Backup;
     let metadata = source.symlink_metadata().with_path(source)?;
     let mut new_paths = Vec::new();
     if metadata.is_symlink() {
-        let link_target = get_parent(source).join(fs::read_link(source).with_path(source)?);
+        let base = if is_backup { get_parent(source) } else { Path::new("") };
+        let link_target = base.join(fs::read_link(source).with_path(source)?);
         return create_symlink(&link_target, target).map(|()| new_paths);
     } else if metadata.is_dir() {
         fs::create_dir(target).with_path(target)?;
         let names = list_names(source)?.collect::<Result<Vec<_>>>()?;
-        let trees = names.par_iter().map(|name| link_tree(&source.join(name), &target.join(name)));
+        // `target` itself may be in a staging directory inside `source`.
+        let trees = (names.par_iter())
+            .filter(|name| !(is_backup && super::is_internal_entry(&source.join(name))))
+            .map(|name| link_tree(&source.join(name), &target.join(name), duplicate));
         new_paths = trees.collect::<Result<Vec<_>>>()?.concat();
-    } else if fs::hard_link(source, target).is_ok() {
+    } else if (!is_backup || is_replaceable(source, &metadata)?)
+        && fs::hard_link(source, target).is_ok()
+    {
         return Ok(new_paths);
     } else {
         copy_contents(source, target)?;
@@ -133,6 +148,18 @@ pub fn link_tree(source: &Path, target: &Path) -> Result<Vec<PathBuf>> {
     super::permissions::copy_permissions(source, target)?;
     new_paths.push(target.into());
     Ok(new_paths)
+}
+
+pub fn is_writable(path: &Path) -> bool {
+    rustix::fs::access(path, rustix::fs::Access::WRITE_OK).is_ok()
+}
+
+/// Whether this user may rename over `path`. Otherwise a commit overwrites its inode.
+fn is_replaceable(path: &Path, metadata: &Metadata) -> Result<bool> {
+    let (parent, user_id) = (get_parent(path), rustix::process::geteuid().as_raw());
+    Ok(is_writable(parent)
+        && ([0, metadata.uid()].contains(&user_id)
+            || parent.metadata().with_path(parent)?.mode() & STICKY_BIT == 0))
 }
 
 /// Unlike `fs::copy`, it does not set the mode, which some file systems refuse.

@@ -3,7 +3,7 @@
 //! `paths.json` lists the targets. `old/INDEX` and `new/INDEX` are the versions of each, and
 //! `spare/INDEX` is its temporary path.
 
-use super::file_system::{get_parent, get_relative_path, resolve_path, run_in_pool};
+use super::file_system::{STICKY_BIT, get_parent, get_relative_path, resolve_path, run_in_pool};
 use super::locks::{LOCK_NAME, LockedDirectory, strip_name_prefix};
 use super::permissions::copy_permissions;
 use super::staging::is_directory_of;
@@ -63,7 +63,6 @@ impl Journal {
 
     /// Lets the targets' readers follow links into the journal, and their other writers recover it.
     pub fn grant_access(&self) -> Result<()> {
-        const STICKY_BIT: u32 = 0o1000;
         let directory = self.get_directory();
         for path in [OLD, NEW, SPARE, ""].map(|name| directory.join(name)) {
             // There, other users must not be able to change this user's files.

@@ -5,8 +5,8 @@
 //! then become ordinary entries again. A link without a target stands for an absent entry.
 
 use super::file_system::{
-    create_symlink, exchange_entries, find_metadata, get_parent, get_relative_path, link_tree,
-    rename_entry, sync_parents, sync_paths,
+    Duplicate, create_symlink, exchange_entries, find_metadata, get_parent, get_relative_path,
+    link_tree, rename_entry, sync_parents, sync_paths,
 };
 use super::journal::{Journal, NEW, OLD, SPARE};
 use super::plan::{Change, Plan};
@@ -72,10 +72,15 @@ fn create_links(journal: &Journal, changes: &[&Change], can_exchange: bool) -> R
     let save_versions = |(index, change): (usize, &&Change)| {
         let mut new_paths = Vec::new();
         if change.earlier_type.is_some_and(|earlier| !earlier.is_dir()) {
-            new_paths = link_tree(&change.target, &journal.get_entry(OLD, index))?;
+            new_paths =
+                link_tree(&change.target, &journal.get_entry(OLD, index), Duplicate::Backup)?;
         }
         if let Some(source) = &change.source {
-            new_paths.extend(link_tree(source, &journal.get_entry(NEW, index))?);
+            new_paths.extend(link_tree(
+                source,
+                &journal.get_entry(NEW, index),
+                Duplicate::Verbatim,
+            )?);
         }
         Ok(new_paths)
     };
@@ -145,7 +150,9 @@ pub fn remove_links(journal: &Journal) -> Result<bool> {
     let get_duplicate = |index| journal.get_entry(SPARE, index).with_extension(attempt.to_string());
     let duplicate_entry = |&index: &usize| {
         let entry = journal.get_entry(CURRENT, index);
-        find_metadata(&entry)?.map(|_| link_tree(&entry, &get_duplicate(index))).transpose()
+        find_metadata(&entry)?
+            .map(|_| link_tree(&entry, &get_duplicate(index), Duplicate::Verbatim))
+            .transpose()
     };
     let duplicates: Vec<_> = indexes.par_iter().map(duplicate_entry).collect::<Result<_>>()?;
     sync_paths(&duplicates.iter().flatten().flatten().cloned().collect::<Vec<_>>())?;

@@ -2,10 +2,14 @@
 
 use super::file_system::{get_parent, remove_tree, resolve_path};
 use super::{Result, WithPath};
+use parking_lot::Mutex;
+use rustix::fs::{AtFlags, CWD};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, Weak};
 
 pub const LOCK_NAME: &str = "lock";
 const OUTPUT_LOCK_PREFIX: &str = ".hashfold-lock-";
@@ -31,6 +35,11 @@ pub fn strip_name_prefix<'a>(path: &'a Path, prefix: &str) -> Option<&'a str> {
 fn open_lock_file(path: &Path) -> io::Result<File> {
     use std::os::unix::fs::OpenOptionsExt;
     File::options().create(true).append(true).custom_flags(libc::O_NOFOLLOW).open(path)
+}
+
+fn link_open_file(file: &File, path: &Path) -> rustix::io::Result<()> {
+    let source = format!("/proc/self/fd/{}", file.as_raw_fd());
+    rustix::fs::linkat(CWD, source, CWD, path, AtFlags::SYMLINK_FOLLOW)
 }
 
 fn is_file_at(file: &File, path: &Path) -> bool {
@@ -85,11 +94,38 @@ impl Drop for OutputLock {
 /// A directory with a lock file that is held while it is in use.
 pub struct LockedDirectory {
     pub path: PathBuf,
-    lock: File,
+    lock: Arc<File>,
 }
 
 impl LockedDirectory {
     pub fn create(parent: &Path, prefix: &str, output: &Path) -> Result<Self> {
+        Self::create_with_locks(parent, prefix, output, &[])
+    }
+
+    /// Its lock file is a hard link to that of another such directory of this process, if possible.
+    /// So thousands of pending writes need only one descriptor.
+    pub fn create_with_shared_lock(parent: &Path, prefix: &str, output: &Path) -> Result<Self> {
+        /// With the ID of the process that opened each, since a forked one may end sooner.
+        static SHARED_LOCKS: Mutex<Vec<(u32, Weak<File>)>> = Mutex::new(Vec::new());
+        // After a fork, the mutex may be held for ever.
+        let Some(mut entries) = SHARED_LOCKS.try_lock() else {
+            return Self::create(parent, prefix, output);
+        };
+        entries.retain(|(id, lock)| *id == std::process::id() && lock.strong_count() > 0);
+        let locks: Vec<_> = entries.iter().filter_map(|(_, lock)| lock.upgrade()).collect();
+        let directory = Self::create_with_locks(parent, prefix, output, &locks)?;
+        if Arc::weak_count(&directory.lock) == 0 {
+            entries.push((std::process::id(), Arc::downgrade(&directory.lock)));
+        }
+        Ok(directory)
+    }
+
+    fn create_with_locks(
+        parent: &Path,
+        prefix: &str,
+        output: &Path,
+        held_locks: &[Arc<File>],
+    ) -> Result<Self> {
         let prefix = format!("{prefix}{}-{}-", get_host_digest(), get_name_digest(output));
         let mut builder = tempfile::Builder::new();
         builder.prefix(&prefix).permissions(fs::Permissions::from_mode(0o700));
@@ -103,13 +139,18 @@ impl LockedDirectory {
                 }
                 Err(error) => return Err(error).with_path(parent),
             };
+            if let Some(lock) =
+                held_locks.iter().find(|lock| link_open_file(lock, &path.join(LOCK_NAME)).is_ok())
+            {
+                return Ok(Self { path, lock: lock.clone() });
+            }
             let lock = match open_lock_file(&path.join(LOCK_NAME)) {
                 Err(error) if error.kind() == ErrorKind::NotFound => continue,
                 result => result.with_path(parent)?,
             };
             // On a file system without locks, no process removes another's directory.
             wait_for_lock(&lock);
-            let directory = Self { path, lock };
+            let directory = Self { path, lock: lock.into() };
             if directory.is_intact() {
                 return Ok(directory);
             }
@@ -133,7 +174,7 @@ impl LockedDirectory {
         }
         let lock = open_lock_file(&path.join(LOCK_NAME)).ok()?;
         lock.try_lock().ok()?;
-        Some(Self { path: path.into(), lock })
+        Some(Self { path: path.into(), lock: lock.into() })
     }
 
     /// Waits until the directory's writer has ended.
@@ -141,7 +182,7 @@ impl LockedDirectory {
         let lock = open_lock_file(&path.join(LOCK_NAME));
         let lock = lock.or_else(|_| File::open(path.join(LOCK_NAME))).with_path(path)?;
         wait_for_lock(&lock);
-        Ok(Self { path: path.into(), lock })
+        Ok(Self { path: path.into(), lock: lock.into() })
     }
 
     pub fn is_intact(&self) -> bool {

@@ -111,7 +111,9 @@ impl Commit {
     fn publish_by(&self, method: Method) -> Result<RetiredEntries> {
         let plan = Plan::create(self, method == Method::Exchange)?;
         let sources = self.outputs.iter().map(|(source, _)| &**source);
-        let trees = sources.filter(|source| source.exists()).map(list_tree);
+        // A restored backup may have symbolic links, whose targets need not exist.
+        let list_files = |source| list_tree(source, |file_type| !file_type.is_symlink());
+        let trees = sources.filter(|source| source.exists()).map(list_files);
         sync_paths(&trees.collect::<Result<Vec<_>>>()?.concat())?;
         let mut retired = RetiredEntries::default();
         let result = plan.create_directories().and_then(|()| match (method, &plan.changes[..]) {

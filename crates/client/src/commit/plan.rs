@@ -1,8 +1,8 @@
 //! Compares staged outputs with their targets, and finds the fewest entries to replace.
 
 use super::file_system::{
-    find_metadata, get_mount_id, get_parent, list_entries, list_names, rename_entry, resolve_path,
-    sync_parents,
+    find_metadata, get_mount_id, get_parent, is_writable, list_entries, list_names, rename_entry,
+    resolve_path, sync_parents,
 };
 use super::journal::{Journal, find_journal_of_link, is_journal, resolve_output};
 use super::permissions::copy_permissions;
@@ -44,11 +44,11 @@ impl Change {
 }
 
 fn move_missing_entries(source: &Path, target: &Path) -> Result<()> {
-    list_entries(source)?.par_iter().try_for_each(|(path, is_directory)| {
+    list_entries(source)?.par_iter().try_for_each(|(path, file_type)| {
         let target = target.join(path.file_name().unwrap_or_default());
         match find_metadata(&target)? {
             None => rename_entry(path, &target).and_then(|()| sync_parents([&target])),
-            Some(metadata) if metadata.is_dir() && *is_directory => {
+            Some(metadata) if metadata.is_dir() && file_type.is_dir() => {
                 move_missing_entries(path, &target)
             }
             Some(_) => Ok(()),
@@ -316,8 +316,4 @@ fn list_working_directories() -> Set<PathBuf> {
     let processes = fs::read_dir("/proc").into_iter().flatten().flatten();
     let directories = processes.map(|process| fs::read_link(process.path().join("cwd")));
     directories.chain([std::env::current_dir()]).flatten().collect()
-}
-
-pub fn is_writable(path: &Path) -> bool {
-    rustix::fs::access(path, rustix::fs::Access::WRITE_OK).is_ok()
 }

@@ -4,7 +4,8 @@
 //! opens the output, and the next write restores its earlier version.
 
 use super::file_system::{
-    copy_contents, find_metadata, link_tree, rename_entry, sync_parents, sync_paths,
+    Duplicate, copy_contents, find_metadata, get_parent, link_tree, rename_entry, sync_parents,
+    sync_paths,
 };
 use super::journal::{Journal, NEW, OLD, SPARE};
 use super::plan::Plan;
@@ -61,7 +62,11 @@ fn save_targets(journal: &Journal, removes_first_target: bool) -> Result<()> {
         match find_metadata(target)? {
             None => fs::write(journal.get_entry(NEW, index), "").with_path(target)?,
             Some(metadata) if metadata.is_dir() => {}
-            Some(_) => new_paths.extend(link_tree(target, &journal.get_entry(OLD, index))?),
+            Some(_) => new_paths.extend(link_tree(
+                target,
+                &journal.get_entry(OLD, index),
+                Duplicate::Backup,
+            )?),
         }
     }
     if removes_first_target {
@@ -107,7 +112,8 @@ fn update_in_reverse(
     for (index, target) in journal.targets.iter().enumerate().skip(1).rev() {
         update_target(index, target)?;
     }
-    sync_parents(&journal.targets[1..])?;
+    // A failed commit has removed the directories that it created.
+    sync_parents(journal.targets[1..].iter().filter(|target| get_parent(target).exists()))?;
     update_target(0, &journal.targets[0])?;
     sync_parents(&journal.targets[..1])
 }

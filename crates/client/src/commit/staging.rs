@@ -1,17 +1,26 @@
 //! The hidden directory in which an output is built.
 
-use super::file_system::{get_mount_id, get_parent, link_tree, run_in_pool, sync_parents};
+use super::file_system::{
+    Duplicate, get_mount_id, get_parent, is_writable, link_tree, run_in_pool, sync_parents,
+};
 use super::journal::{Journal, is_journal, resolve_output};
 use super::locks::{LOCK_NAME, LockedDirectory, is_output_lock, strip_name_prefix};
 use super::permissions::copy_permissions;
 use super::{Commit, MergePolicy, OutputLock, Result, WithPath};
 use hashfold_model::Map;
+use parking_lot::Mutex;
+use std::collections::BTreeSet;
+use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 const STAGING_PREFIX: &str = ".hashfold-download-";
 /// It has the target's permissions, so that new entries inherit its group and its default ACL.
 const CONTENTS_NAME: &str = "0";
+
+/// Of this process's staging directories, so that each new one need not test all of their locks.
+/// It is only tried, because after a fork it may be held for ever.
+static OWN_NAMES: Mutex<BTreeSet<OsString>> = Mutex::new(BTreeSet::new());
 
 /// It is removed when it is dropped. A later one removes that of a killed process.
 pub struct StagingDirectory {
@@ -28,6 +37,9 @@ impl StagingDirectory {
         let parent = get_parent(&target);
         create_durable_directory(parent)?;
         for entry in [parent, &target].into_iter().flat_map(fs::read_dir).flatten().flatten() {
+            if OWN_NAMES.try_lock().is_some_and(|names| names.contains(&entry.file_name())) {
+                continue;
+            }
             remove_if_abandoned(&entry.path(), &target);
             Journal::recover_if_abandoned(&entry.path(), &target);
         }
@@ -39,14 +51,18 @@ impl StagingDirectory {
         if target.exists() {
             candidates.push(std::env::temp_dir());
         }
-        let create_in = |parent| LockedDirectory::create(parent, STAGING_PREFIX, &target);
+        let create_in =
+            |parent| LockedDirectory::create_with_shared_lock(parent, STAGING_PREFIX, &target);
         let directory = create_in(&candidates[0]).or_else(|error| {
             candidates[1..].iter().find_map(|parent| create_in(parent).ok()).ok_or(error)
         })?;
+        if let Some(mut names) = OWN_NAMES.try_lock() {
+            names.extend(directory.path.file_name().map(OsString::from));
+        }
         let contents = directory.path.join(CONTENTS_NAME);
         let staging = Self { directory: Some(directory), contents, target };
         fs::create_dir(&staging.contents).with_path(&staging.contents)?;
-        if staging.target.is_dir() && super::plan::is_writable(&staging.target) {
+        if staging.target.is_dir() && is_writable(&staging.target) {
             copy_permissions(&staging.target, &staging.contents)?;
         }
         Ok(staging)
@@ -59,7 +75,7 @@ impl StagingDirectory {
 
     /// Duplicates the file or directory `source` as `target`, by hard links where possible.
     pub fn link_tree(source: &Path, target: &Path) -> Result<()> {
-        run_in_pool(|| link_tree(source, target)).map(drop)
+        run_in_pool(|| link_tree(source, target, Duplicate::Backup)).map(drop)
     }
 
     /// Publishes the staged path. See [`Commit::policies`].
@@ -79,6 +95,9 @@ impl StagingDirectory {
 impl Drop for StagingDirectory {
     fn drop(&mut self) {
         if let Some(directory) = self.directory.take() {
+            if let Some(mut names) = OWN_NAMES.try_lock() {
+                names.remove(directory.path.file_name().unwrap_or_default());
+            }
             directory.remove_directory();
         }
     }

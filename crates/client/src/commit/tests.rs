@@ -103,7 +103,7 @@ fn read_files(directory: &Path) -> Files {
 }
 
 fn assert_no_remainders(directory: &Path) {
-    for path in list_tree(directory).unwrap() {
+    for path in list_tree(directory, |_| true).unwrap() {
         assert!(!path.is_symlink() && !is_internal_entry(&path), "{path:?} remains");
     }
 }
@@ -356,4 +356,74 @@ fn the_journal_of_an_earlier_release_is_recovered() {
     assert_no_remainders(fixture.directory.path());
     assert_eq!(read_files(&fixture.output), expected_files);
     assert_eq!(hash_output(), expected_handle);
+}
+
+#[test]
+fn a_failed_commit_keeps_the_relative_links_in_a_replaced_directory() {
+    let fixture = Fixture::create();
+    let link = fixture.output.join("b/link");
+    std::os::unix::fs::symlink("../metadata", &link).unwrap();
+    fixture.intercept_operations(&[], |operation, path| {
+        match operation == Operation::Rename && path.ends_with(link_switch::CURRENT) {
+            true => Err(Errno::NOSPC.into()),
+            false => Ok(()),
+        }
+    });
+    GROUP.commit_to(&fixture.output).unwrap_err();
+    assert_eq!(fs::read_link(&link).unwrap(), Path::new("../metadata"));
+}
+
+#[test]
+fn a_commit_whose_undo_fails_too_leaves_one_version() {
+    run_each_case(|write, unsupported| {
+        let versions = [create_files(EARLIER_NAMES, "earlier"), write.list_expected_files()];
+        for first_index in (0..).step_by(2) {
+            let (fixture, count) = (Fixture::create(), Arc::new(AtomicUsize::new(0)));
+            let shared_count = count.clone();
+            fixture.intercept_operations(unsupported, move |operation, _| {
+                match operation != Operation::Sync
+                    && shared_count.fetch_add(1, SeqCst) >= first_index
+                {
+                    true => Err(Errno::IO.into()),
+                    false => Ok(()),
+                }
+            });
+            let result = write.commit_to(&fixture.output);
+            let (files, expected) =
+                (read_files(&fixture.output), &versions[usize::from(result.is_ok())]);
+            let is_unreadable = !unsupported.is_empty() && !files.contains_key(METADATA_NAME);
+            assert!(files == *expected || is_unreadable, "{files:?} after {result:?}");
+            fixture.intercept_operations(unsupported, |_, _| Ok(()));
+            drop(StagingDirectory::create(&fixture.output).unwrap());
+            assert_eq!(read_files(&fixture.output), *expected);
+            if count.load(SeqCst) <= first_index {
+                return;
+            }
+        }
+    });
+}
+
+#[test]
+fn several_outputs_change_together_while_termination_signals_are_deferred() {
+    let fixture = Fixture::create();
+    let output = fixture.output.clone();
+    fixture.intercept_operations(&[], move |operation, _| {
+        let versions = ["earlier", "new"].map(|version| create_files(EARLIER_NAMES, version));
+        assert!(versions.contains(&read_files(&output)));
+        // SAFETY: All zeros are a valid `sigaction`, and a null action changes nothing.
+        let handler = unsafe {
+            let mut action: libc::sigaction = std::mem::zeroed();
+            libc::sigaction(libc::SIGTERM, std::ptr::null(), &mut action);
+            action.sa_sigaction
+        };
+        assert!(operation == Operation::Sync || handler != libc::SIG_DFL);
+        Ok(())
+    });
+    let staging = StagingDirectory::create(&fixture.output).unwrap();
+    let (source, expected) = (staging.get_staged_path(), create_files(EARLIER_NAMES, "new"));
+    write_files(&source, &expected);
+    let outputs = expected.keys().map(|name| (source.join(name), fixture.output.join(name)));
+    Commit { outputs: outputs.collect(), ..Commit::default() }.publish().unwrap();
+    assert_eq!(read_files(&fixture.output), expected);
+    assert_no_remainders(&fixture.output);
 }

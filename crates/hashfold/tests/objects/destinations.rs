@@ -145,3 +145,17 @@ async fn outputs_are_written_across_file_systems() {
     }
     assert_eq!(fs::read_dir(&other_file_system).unwrap().count(), 2);
 }
+
+#[test]
+fn a_download_replaces_the_link_of_a_killed_commit() {
+    let cluster = Cluster::start(1);
+    let workspace = &cluster.workspace;
+    workspace.write_file("input", "new");
+    workspace.write_file("outputs/hashfold-commit-killed/paths.json", r#"["../total"]"#);
+    workspace.write_file("outputs/hashfold-commit-killed/old/0", "earlier");
+    symlink("old", workspace.get_path("outputs/hashfold-commit-killed/current")).unwrap();
+    symlink("hashfold-commit-killed/current/0", workspace.get_path("outputs/total")).unwrap();
+    cluster.expect_success(&["get", &put_path(&cluster, "input"), "-o", "outputs/total"]);
+    assert_eq!(workspace.read_file("outputs/total"), b"new");
+    assert_eq!(fs::read_dir(workspace.get_path("outputs")).unwrap().count(), 1);
+}
