@@ -1,8 +1,10 @@
 """A write with Dask variables is committed whole, whenever and wherever their tasks run."""
 
+import contextvars
 import gc
 import subprocess
 import sys
+import threading
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -156,3 +158,126 @@ xarray.Dataset({"tas": ("x", values)}).to_zarr(sys.argv[1], mode="w", compute=Fa
     assert read_files(path) == files
     lazy.to_zarr(path, mode="w")
     assert list(tmp_path.iterdir()) == [path]
+
+
+def run_during_write(dataset: xr.Dataset, write_other: Any) -> xr.Dataset:
+    """A dataset whose first Dask task calls `write_other`."""
+    first_task_lock = threading.Lock()
+
+    def compute_block(block: Any) -> Any:
+        if first_task_lock.acquire(blocking=False):
+            contextvars.Context().run(write_other)
+        return block
+
+    return replace_blocks(dataset, compute_block)
+
+
+@pytest.mark.parametrize(("mode", "name"), [("w", "other"), ("w", "tas"), ("r+", "tas")])
+def test_deferred_write_discards_no_later_write(
+    lazy: xr.Dataset, tmp_path: Path, mode: Any, name: str
+) -> None:
+    SERIES.to_zarr(path := tmp_path / "output", encoding=CHUNK_ENCODING)
+    later = (lazy.tas + 7).to_dataset(name=name)
+    mixed = run_during_write(create_mixed_dataset(lazy), lambda: later.to_zarr(path, mode="a"))
+    with pytest.raises(hashfold.HashfoldError, match="another writer"):
+        mixed.to_zarr(path, mode=mode, compute=False).compute()
+    xr.testing.assert_equal(load_store(path), SERIES.assign({name: SERIES.tas + 7}))
+
+
+def test_deferred_store_keeps_a_later_group_that_is_committed_first(
+    lazy: xr.Dataset, tmp_path: Path
+) -> None:
+    mixed, path = create_mixed_dataset(lazy), tmp_path / "output"
+    first = mixed.to_zarr(path, mode="w", compute=False, consolidated=False)
+    second = mixed.to_zarr(path, mode="a", group="night", compute=False, consolidated=False)
+    # As `dask.compute(second, first)`, with a fixed order of the last tasks.
+    for write in dask.base.optimize(second, first):
+        write.compute()
+    for group in (None, "night"):
+        xr.testing.assert_equal(load_store(path, group=group), SERIES + 1)
+
+
+@pytest.mark.xdist_group("distributed")
+@pytest.mark.parametrize("has_results", [False, True])
+def test_append_waits_for_a_submitted_write(
+    lazy: xr.Dataset,
+    tmp_path: Path,
+    dask_client: Any,
+    has_results: bool,
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    path, event = tmp_path / "output", distributed.Event()
+    wait: Any = distributed.wait
+    monkeypatch.setattr(distributed, "wait", lambda future: (event.set(), wait(future)))
+    first = replace_blocks(
+        create_mixed_dataset(lazy, slice(4)), lambda block: (event.wait(), block)[1]
+    )
+    future = dask_client.compute(first.to_zarr(path, mode="w", compute=False))
+    try:
+        ((lazy if has_results else SERIES) + 1).isel(time=[4, 5]).to_zarr(path, append_dim="time")
+    finally:
+        event.set()
+    future.result()
+    xr.testing.assert_equal(load_store(path), SERIES + 1)
+
+
+@pytest.mark.parametrize("zarr_format", [2, 3])
+def test_region_is_encoded_again_after_a_concurrent_replacement(
+    lazy: xr.Dataset, tmp_path: Path, zarr_format: int
+) -> None:
+    SERIES.to_zarr(path := tmp_path / "output", encoding=CHUNK_ENCODING, zarr_format=zarr_format)
+    encoding = {name: {"chunks": (2, 2), "dtype": "f8", "scale_factor": 0.5} for name in SERIES}
+    run_during_write(
+        create_mixed_dataset(lazy, slice(2)),
+        lambda: (lazy + 1).to_zarr(path, mode="w", encoding=encoding, zarr_format=zarr_format),
+    ).to_zarr(path, region="auto")
+    xr.testing.assert_equal(load_store(path), SERIES + 1)
+
+
+def test_pending_writes_share_one_descriptor(lazy: xr.Dataset, tmp_path: Path) -> None:
+    mixed = create_mixed_dataset(lazy)
+    writes = [mixed.to_zarr(tmp_path / str(index), compute=False) for index in range(3)]
+    open_paths = [path.resolve() for path in Path("/dev/fd").iterdir()]
+    assert sum(path.is_relative_to(tmp_path) for path in open_paths) <= 1
+    for index, write in enumerate(writes):
+        # This removes the staging directories that are not locked.
+        lazy.to_netcdf(tmp_path / "other")
+        write.compute()
+        xr.testing.assert_equal(load_store(tmp_path / str(index)), SERIES + 1)
+
+
+def test_deferred_write_replaces_a_store_with_a_broken_link(
+    lazy: xr.Dataset, tmp_path: Path
+) -> None:
+    SERIES.to_zarr(path := tmp_path / "output")
+    (path / "link").symlink_to("absent")
+    create_mixed_dataset(lazy).to_zarr(path, mode="w", compute=False).compute()
+    xr.testing.assert_equal(load_store(path), SERIES + 1)
+
+
+@pytest.mark.parametrize("method", ["to_netcdf", "to_zarr"])
+def test_failed_deferred_write_keeps_an_output_in_a_read_only_directory(method: str) -> None:
+    source = """
+import os, sys, tempfile, dask.array, pytest, xarray
+from hashfold.arrays.output import hooks
+hooks.has_results = lambda _: True
+dask.config.set(scheduler="synchronous")
+def write_values(path, function):
+    values = dask.array.ones(2).map_blocks(function, dtype=float)
+    dataset = xarray.Dataset({"tas": ("x", values)})
+    getattr(dataset, sys.argv[1])(path, mode="w", compute=False).compute()
+def read_values(path):
+    return list(xarray.load_dataset(path, engine="zarr" if os.path.isdir(path) else None).tas)
+# The first pass imports the modules, which another user may be unable to read.
+for mode in (0o700, 0o500):
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
+        write_values(path := f"{directory}/output", lambda block: block)
+        os.chmod(directory, mode)
+        with pytest.raises(ZeroDivisionError):
+            write_values(path, lambda _: 1 // 0)
+        assert read_values(path) == [1, 1]
+        os.chmod(directory, 0o700)
+    os.environ["TMPDIR"] = "/dev/shm"
+    os.setuid(os.getuid() or 65534)
+"""
+    subprocess.run([sys.executable, "-c", source, method], check=True)

@@ -9,6 +9,7 @@ import tempfile
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
+from unittest.mock import Mock
 
 import hashfold
 import netCDF4
@@ -126,3 +127,16 @@ def test_reused_temporary_file_has_the_last_output_unless_it_is_in_use(
         contents = os.pread(file.fileno(), 1 << 20, 0)
         assert contents == Path(file.name).read_bytes()
     xr.testing.assert_equal(xr.load_dataset(io.BytesIO(contents)), SERIES[["pr"]] + 1)
+
+
+def test_several_files_are_one_commit(
+    lazy: xr.Dataset, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    paths, commit_outputs = (
+        [tmp_path / "0.nc", tmp_path / "1.nc"],
+        Mock(wraps=_native.commit_outputs),
+    )
+    monkeypatch.setattr(_native, "commit_outputs", commit_outputs)
+    xr.save_mfdataset([lazy] * 2, paths)
+    [call] = commit_outputs.call_args_list
+    assert [target for _, target in call.args[0]] == paths

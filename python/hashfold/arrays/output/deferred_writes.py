@@ -3,18 +3,27 @@
 The call must publish a *template*, which is the output without those values, because a program may
 fill it by other writes and never compute the result. If it does compute it, and the template is
 still unchanged, the earlier output returns until the graph's last task commits the whole new one.
+Meanwhile, another write would change the earlier output instead of the template. So it waits for
+the graph if it can, and otherwise the last task fails instead of discarding that change.
 """
 
 import contextlib
+import hashlib
+import json
 import os
+import sys
+import weakref
 from collections.abc import Callable, Collection, Iterator
+from concurrent.futures import CancelledError
 from pathlib import Path
 from typing import Any
 
 from hashfold import _native
 from hashfold.arrays.output.staging import INTERNAL_PREFIXES
-from hashfold.errors import HashfoldError
+from hashfold.errors import ConcurrentWriteError, HashfoldError
 from hashfold.graph import format_file_version
+
+REPLACED_PATHS_NAME = "replaced-paths.json"
 
 # Tasks in other processes use these directories even after their graph is dropped here.
 _exported_directories: dict[Path, _native.Guard] = {}
@@ -27,15 +36,41 @@ def create_missing_directory_error(directory: Path) -> HashfoldError:
     )
 
 
-def list_versions(path: str) -> Iterator[tuple[str, str]]:
+def list_file_statuses(path: str) -> Iterator[tuple[str, os.stat_result]]:
     """Of the file `path`, or of the files below it."""
     with contextlib.suppress(FileNotFoundError):
         if not os.path.isdir(path):
-            yield path, format_file_version(os.lstat(path))
+            yield path, os.lstat(path)
             return
         for name in os.listdir(path):
             if not name.startswith(INTERNAL_PREFIXES):
-                yield from list_versions(f"{path}/{name}")
+                yield from list_file_statuses(f"{path}/{name}")
+
+
+def read_versions(path: Path) -> dict[str, str]:
+    return {name: format_file_version(status) for name, status in list_file_statuses(str(path))}
+
+
+def read_content_versions(path: str) -> dict[str, list[int]]:
+    """Without the ctime, which the hard links of another `EarlierOutput` change."""
+    statuses = list_file_statuses(path)
+    return {name: [item.st_ino, item.st_size, item.st_mtime_ns] for name, item in statuses}
+
+
+def record_replaced_paths(directory: Path, paths: Collection[Path]) -> None:
+    """The record is in the staging `directory`, since another process may run the last task."""
+    versions = {path: read_content_versions(path) for path in map(str, paths)}
+    (directory / REPLACED_PATHS_NAME).write_text(json.dumps(versions))
+
+
+def check_replaced_paths(directory: Path) -> None:
+    if not (record := directory / REPLACED_PATHS_NAME).exists():
+        return
+    for path, expected in json.loads(record.read_bytes()).items():
+        if read_content_versions(path) != expected:
+            raise ConcurrentWriteError(
+                f"another writer changed {path} during this write; repeat the write"
+            )
 
 
 class EarlierOutput:
@@ -46,6 +81,11 @@ class EarlierOutput:
 
     def __init__(self, root: Path, changed_paths: Collection[Path]) -> None:
         self._root = root
+        self._has_successor: bool = False
+        # This template builds on the previous one, even after it has been withdrawn again.
+        if previous := _latest_outputs.get(root):
+            previous._has_successor = True
+        _latest_outputs[root] = self
         self._copy, self._guard = _native.create_staging_directory(root)
         self._copies = [self._copy / path.relative_to(root) for path in changed_paths]
         for path, copy in zip(changed_paths, self._copies, strict=True):
@@ -56,17 +96,21 @@ class EarlierOutput:
 
     def record_template(self, paths: Collection[Path]) -> None:
         """Any later change under `paths` means that the template is in use."""
-        self._versions = {path: dict(list_versions(str(path))) for path in paths}
+        self._versions = {path: read_versions(path) for path in paths}
 
     def withdraw_template(self) -> bool:
         """Returns whether the earlier output has replaced the template."""
         with contextlib.closing(self._guard):
-            versions = self._versions.items()
-            if any(dict(list_versions(str(path))) != expected for path, expected in versions):
+            if self._has_successor and self._root in self._versions:
+                return False
+            if any(read_versions(path) != expected for path, expected in self._versions.items()):
                 return False
             if self._copies:
                 _native.commit_outputs([(self._copy, self._root)], self._copies, []).close()
             return True
+
+
+_latest_outputs: weakref.WeakValueDictionary[Path, EarlierOutput] = weakref.WeakValueDictionary()
 
 
 class CommitTask:
@@ -89,9 +133,34 @@ class CommitTask:
         return CommitTask, (self._commit_output, self._directory, None)
 
 
-def defer_commit(writes: Any, begin_writes: Callable[[], None], task: CommitTask) -> Any:
-    """A `Delayed` that runs `begin_writes` in this process, and then `writes` and `task`."""
+def format_key_prefix(output: Path | None) -> str:
+    return f"commit-output-{hashlib.sha256(os.fsencode(output or '')).hexdigest()[:16]}"
+
+
+def wait_for_submitted_writes(output: Path) -> None:
+    """Waits for the graphs that this process has submitted to `distributed` to write `output`."""
+    if (distributed := sys.modules.get("distributed")) is None:
+        return
+    try:
+        client = distributed.default_client()
+    except ValueError:
+        return
+    prefix = format_key_prefix(output)
+    keys = [key for key in [*client.futures] if isinstance(key, str) and key.startswith(prefix)]
+    for key in () if client.asynchronous else keys:
+        # The caller's own future reports a cancellation.
+        with contextlib.suppress(CancelledError):
+            distributed.wait(distributed.Future(key, client))
+
+
+def defer_commit(
+    writes: Any, begin_writes: Callable[[], None], task: CommitTask, output: Path | None
+) -> Any:
+    """A `Delayed` that runs `begin_writes` in this process, and then `writes` and `task`.
+
+    Later writes of `output` wait for it once it is submitted.
+    """
     # Importing Dask takes half a second.
     from hashfold.arrays.output.delayed_commit import DelayedCommit
 
-    return DelayedCommit.create_graph(writes, begin_writes, task)
+    return DelayedCommit.create_graph(format_key_prefix(output), writes, begin_writes, task)

@@ -17,9 +17,13 @@ class DelayedCommit(Delayed):
 
     @classmethod
     def create_graph(
-        cls, writes: Any, begin_writes: Callable[[], None], task: Callable[[Any], None]
+        cls,
+        key_prefix: str,
+        writes: Any,
+        begin_writes: Callable[[], None],
+        task: Callable[[Any], None],
     ) -> Self:
-        name = f"commit-output-{uuid.uuid4().hex}"
+        name = f"{key_prefix}{uuid.uuid4().hex}"
         last = delayed(task, name=f"{name}-task")(writes, dask_key_name=name)
         result = cls(last.key, last.dask)
         object.__setattr__(result, "_begin_writes", begin_writes)

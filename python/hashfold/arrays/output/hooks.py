@@ -27,6 +27,7 @@ from hashfold.arrays.output.computing import (
     has_results,
     list_all_variables,
 )
+from hashfold.arrays.output.deferred_writes import wait_for_submitted_writes
 from hashfold.arrays.output.local_zarr import write_staged_store
 from hashfold.arrays.output.staged_files import defer_file, finish_deferred_write, stage_files
 from hashfold.arrays.output.value_hooks import is_staged
@@ -199,6 +200,8 @@ def write_zarr(original: Original, item: Any, /, *args: Any, **options: Any) -> 
     options = bind_options(original, item, *args, **options)
     is_nested = zarr_output.current_writer.get() is not None
     if is_nested or not (has_results(item) or remote_targets.is_repository_url(options)):
+        if not is_nested and isinstance(path := _normalize_path(options.get("store")), str):
+            wait_for_submitted_writes(Path(path).resolve())
         return original(item, **options)
     target, storage_options = options.get("store"), options.get("storage_options")
     if (remote := remote_targets.find_target(target, storage_options)) is not None:

@@ -48,7 +48,7 @@ def write_once(
         store.unlock_target()
     if writer.writes_template:
         assert isinstance(store, StagedDirectory)
-        return store.defer_commit(result)
+        return store.defer_commit(result, writer.writes_region)
     store.remove_directory()
     group = result.zarr_group
     result.zarr_group = zarr.Group(

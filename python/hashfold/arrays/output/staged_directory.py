@@ -17,13 +17,17 @@ from hashfold import _native
 from hashfold.arrays.output.deferred_writes import (
     CommitTask,
     EarlierOutput,
+    check_replaced_paths,
     create_missing_directory_error,
     defer_commit,
+    record_replaced_paths,
+    wait_for_submitted_writes,
 )
 from hashfold.arrays.output.staged_store import (
     METADATA_NAMES,
     StagedStore,
     is_metadata,
+    is_under,
     list_prefixes,
     rank_key,
 )
@@ -44,6 +48,7 @@ class StagedDirectory(StagedStore):
 
     def __init__(self, root: Path) -> None:
         self._root = _native.resolve_output(root)
+        wait_for_submitted_writes(self._root)
         staged_path, guard = _native.create_staging_directory(self._root)
         # `None` in a copy.
         self._guard: _native.Guard | None = guard
@@ -71,6 +76,7 @@ class StagedDirectory(StagedStore):
     def _acquire_lock(self) -> Iterator[None]:
         with lock_output(self._root):
             self.target = self._open_target()
+            self.check_encodings()
             yield
 
     def _check_directory(self) -> None:
@@ -180,6 +186,7 @@ class StagedDirectory(StagedStore):
         self._template = earlier, self._staged_keys, self._deleted_keys, self._cleared_prefixes
         self._staged_keys, self._deleted_keys, self._cleared_prefixes = set(), set(), set()
         self._has_template, self.target = True, self._open_target()
+        self.record_encodings()
 
     def _begin_writes(self) -> None:
         if self._template is None:
@@ -190,21 +197,31 @@ class StagedDirectory(StagedStore):
                 (self._directory / "template").replace(self._staged.root)
                 self._staged_keys, self._deleted_keys, self._cleared_prefixes = changes
                 self._has_template, self.target = False, self._open_target()
+                self.record_encodings()
+                # Other writers' changes of the metadata are merged.
+                keys = {
+                    key
+                    for key in self._staged_keys | self._deleted_keys
+                    if not is_metadata(key) and not is_under(key, self._cleared_prefixes)
+                }
+                paths = [self._root / key for key in keys | self._cleared_prefixes]
+                record_replaced_paths(self._directory, paths)
 
     def _commit_deferred_writes(self) -> None:
         self._check_directory()
         self.load_worker_changes()
         with self._acquire_lock():
+            check_replaced_paths(self._directory)
             self.merge_metadata()
             self.check_fixed_arrays()
             self.check_updated_chunks()
             self._retired_entries = self._commit_directory(self._staged.root)
         self.remove_directory()
 
-    def defer_commit(self, writes: Any) -> Any:
+    def defer_commit(self, writes: Any, is_region: bool) -> Any:
         """After `publish_template`. Returns a `Delayed` that runs `writes` and commits them."""
         task = CommitTask(self._commit_deferred_writes, self._directory, self._guard)
-        return defer_commit(writes, self._begin_writes, task)
+        return defer_commit(writes, self._begin_writes, task, None if is_region else self._root)
 
     def _check_writable(self) -> None:
         super()._check_writable()

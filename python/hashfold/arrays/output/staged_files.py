@@ -56,6 +56,8 @@ def resolve_output(path: Path, keeps_contents: bool) -> Path:
         raise PermissionError(errno.EACCES, os.strerror(errno.EACCES), str(path))
     if keeps_contents:
         finish_deferred_write(path)
+    else:
+        deferred_writes.wait_for_submitted_writes(path)
     return path
 
 
@@ -161,7 +163,8 @@ _deferred_files: weakref.WeakValueDictionary[Path, DeferredFile] = weakref.WeakV
 
 def finish_deferred_write(path: Path) -> None:
     """Two staged versions of one file cannot be merged, so an append computes the earlier one."""
-    if file := _deferred_files.pop(path.resolve(), None):
+    deferred_writes.wait_for_submitted_writes(path := path.resolve())
+    if file := _deferred_files.pop(path, None):
         file.finish_early()
 
 
@@ -176,4 +179,4 @@ def defer_file(path: Path, keeps_contents: bool, write_file: Callable[[Path], An
         raise
     _deferred_files[path] = file
     task = deferred_writes.CommitTask(file.commit_output, file.staged_path.parent, file.guard)
-    return deferred_writes.defer_commit(file.writes, file.begin_writes, task)
+    return deferred_writes.defer_commit(file.writes, file.begin_writes, task, path)

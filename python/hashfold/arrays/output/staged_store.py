@@ -7,6 +7,7 @@ to a `StagedStore`, whose `commit_changes` publishes all of them.
 import contextlib
 import hashlib
 import itertools
+import json
 import shutil
 import warnings
 from collections.abc import AsyncIterator, Callable, Collection, Iterable, Iterator, Set
@@ -18,6 +19,7 @@ import zarr
 from zarr.abc.store import Store
 from zarr.core.buffer import Buffer, default_buffer_prototype
 from zarr.core.sync import sync
+from zarr.errors import NodeTypeValidationError
 from zarr.storage import LocalStore
 
 from hashfold.arrays.output.staging import INTERNAL_PREFIXES
@@ -31,6 +33,17 @@ from hashfold.errors import ConcurrentWriteError, HashfoldError
 # In the order of publication. A reader finds a node by the later ones.
 METADATA_NAMES = (".zattrs", ".zarray", ".zgroup", "zarr.json", ".zmetadata")
 REQUEST_THREAD_COUNT = 16
+# The attributes that determine what an array's stored numbers mean.
+ENCODING_ATTRIBUTES = (
+    "_FillValue",
+    "_Unsigned",
+    "add_offset",
+    "calendar",
+    "dtype",
+    "missing_value",
+    "scale_factor",
+    "units",
+)
 
 
 def list_prefixes(key: str) -> Iterator[str]:
@@ -74,6 +87,15 @@ def hash_buffer(value: Buffer | None) -> bytes | None:
     return None if value is None else hashlib.sha256(value.to_bytes()).digest()
 
 
+def format_encoding(array: Any) -> str:
+    """The metadata of the Zarr `array` that is needed to decode its chunks."""
+    attributes = {name: array.attrs.get(name) for name in ENCODING_ATTRIBUTES}
+    documents = array.metadata.to_buffer_dict(default_buffer_prototype())
+    name = "zarr.json" if array.metadata.zarr_format == 3 else ".zarray"
+    document = json.loads(documents[name].to_bytes())
+    return json.dumps(document | {"attributes": attributes, "shape": None}, sort_keys=True)
+
+
 def apply_to_keys(function: Callable[[str], Any], keys: Iterable[str]) -> None:
     """Keys of equal rank run in parallel. No call is still running when this raises."""
     with ThreadPoolExecutor(REQUEST_THREAD_COUNT) as pool:
@@ -103,6 +125,8 @@ class StagedStore(Store):
         self.overwritten_paths: set[str] = set()
         # The existing arrays, as this write read them, that must not grow before its commit.
         self.fixed_arrays: dict[str, Any] = {}
+        # Of the target's arrays whose chunks are staged, by path. `None` if the array is new.
+        self.encodings: dict[str, str | None] = {}
 
     def __eq__(self, other: object) -> bool:
         return self is other
@@ -194,6 +218,24 @@ class StagedStore(Store):
 
     def _list_updated_chunks(self) -> Set[str]:
         return self._read_hashes.keys() & (self._staged_keys | self._deleted_keys)
+
+    def _read_encoding(self, path: str) -> str | None:
+        if not self._is_hidden(path):
+            with contextlib.suppress(FileNotFoundError, NodeTypeValidationError):
+                return format_encoding(zarr.open_array(self.target, path=path, mode="r"))
+        return None
+
+    def record_encodings(self) -> None:
+        self.encodings = {path: self._read_encoding(path) for path in self.encodings}
+
+    def check_encodings(self) -> None:
+        """Another writer may have replaced an array by one that decodes these chunks wrongly."""
+        for path, expected in self.encodings.items():
+            if expected is not None and self._read_encoding(path) != expected:
+                raise ConcurrentWriteError(
+                    f"another writer removed {self}/{path} or changed its encoding during this "
+                    "write; repeat the write"
+                )
 
     def check_fixed_arrays(self) -> None:
         for path, array in self.fixed_arrays.items():

@@ -8,6 +8,7 @@ from numcodecs.abc import Codec
 from xarray.backends.common import ArrayWriter
 
 from hashfold.arrays.output import zarr_output
+from hashfold.arrays.output.staged_store import format_encoding
 from hashfold.arrays.output.value_hooks import update_stored_units
 from hashfold.arrays.results import (
     COMPUTATION_ATTRIBUTE,
@@ -67,6 +68,11 @@ def write_zarr_variables(
     ]
     if writer is not None:
         writer.writes_region = store._write_region is not None
+        writer.store.encodings |= {
+            existing[name].path: format_encoding(existing[name])
+            for name in variables
+            if name in existing
+        }
         if store._append_dim is None:
             writer.store.overwritten_paths.update(
                 existing[name].path for name in variables if name in existing

@@ -201,6 +201,7 @@ class ZarrWriter:
             index + length > end - end % step for index, length, end, step in axes
         ):
             self.store.fixed_arrays[target.path] = target
+        self.store.encodings.setdefault(target.path, None)
         if self._records_regions:
             record_region(target, start, source.shape, self.writes_region)
         elif source.shape == target.shape:
