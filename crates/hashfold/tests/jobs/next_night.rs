@@ -24,7 +24,11 @@ fn write_night(cluster: &Cluster, stored_values: [u64; 2], local_value: u64, cou
 }
 
 fn start_logging_cluster() -> Cluster {
-    Cluster::start_with(3, &[], &[("HASHFOLD_LOG", "hashfold_node::jobs=debug")])
+    Cluster::start_with(
+        3,
+        &[],
+        &[("HASHFOLD_LOG", "hashfold_node::jobs=debug,hashfold_node::facade=debug")],
+    )
 }
 
 fn count_messages(cluster: &Cluster, message: &str) -> usize {
