@@ -9,7 +9,7 @@ key as data. [docs/buckets.md](../docs/buckets.md) has today's rules.
 | --- | --- |
 | A lock in the bucket | Not built. It only serializes writers; kills, delayed requests and overlapping readers remain. |
 | Write-once exports alone | Users lose appends and regions. |
-| Exports, and Icechunk for updates (chosen) | It deletes every mechanism above. A repository does not open with `xarray.open_zarr(url)`. |
+| Exports, and Icechunk for updates (chosen) | It deletes every mechanism above but the [leases](#leases). A repository does not open with `xarray.open_zarr(url)`. |
 
 ## Exports
 
@@ -35,7 +35,7 @@ compares an existing object after decompressing it.
 | Icechunk's Rust crate in the nodes | Not built. It has its own HTTP client, outside the list of endpoints, and its version would have to match each user's. |
 | Ordinary chunk objects, added to a serialized fork (chosen) | Plain Icechunk reads, rebases and collects them. It depends on a private encoding. |
 
-The encoding of a reference was the same in Icechunk 1.1.22 and 2.6.1, and `test_icechunk.py` passes on both. Each write reads one chunk back through the session, so
+The encoding of a reference was the same in Icechunk 1.1.22 and 2.6.1, and `test_icechunk.py` passes on both, and on 2.0.0, 2.1.2, 2.2.2, 2.3.0 and 2.4.1. Each write finds all its references in the merged session and reads one chunk back, so
 a changed encoding or key layout is an error before the commit. These went wrong:
 
 - Merging a whole copy of the session worked in version 1. Version 2 refused it after `mode="w"`, as arrays "both deleted and modified". The fork now has only the new references.
@@ -45,12 +45,36 @@ a changed encoding or key layout is an error before the commit. These went wrong
 
 Reading a repository passes through the client, since version 1 has no call that gives a chunk's object.
 
+## Leases
+
+The first version also deleted the leases, on the guess that a condition which the client reads once makes them needless. That was wrong, because a condition can
+be met again. With one node partitioned during a write, and reconnected after a second command:
+
+| second command | `c489607` | conditions alone | with leases |
+| --- | --- | --- | --- |
+| Restores a single file's first contents | correct | stale | correct |
+| Replaces a single file, with credentials that cannot read | correct | stale | correct |
+| Exports 2,000 objects to the deleted prefix; the server ignores conditions | not run | 99 stale | 0 |
+| Exports 10 objects to the deleted prefix; the server enforces conditions | not run | 220 stale | 0 |
+
+So the leases, write markers and waits are back unchanged. Checking the claim before each PUT was not built: it stops no request that the kernel retransmits.
+
 ## Single files
 
-A node used to read the object's version again after each refusal, so an abandoned write replaced anything, and only the lease stopped it. The client now
-reads the version once. That is weaker than a lease in one case: on a server that ignores conditions, a request that was already sent can arrive after a
-partition ends. A temporary key with a server-side copy, which a later writer fences by deleting that key, would close this. It was not built: it needs
-rights to list and delete, and copies each object.
+A lease does not stop a request that a proxy holds, and on a server that ignores conditions nothing else did.
+
+| option | result |
+| --- | --- |
+| Refuse a replacement on such a server | Not built. Users replace single files there today. |
+| A multipart upload for every file, which the next write aborts | Not built. It changes a small file's ETag, and `object_store` cannot list uploads. |
+| A pending object and a server-side copy, on every server | Not built. Versioned buckets would keep each temporary object. |
+| The same, only where a probe shows that conditions are ignored (chosen) | A server that enforces them gets one refused PUT for each batch. Any other gets four more requests for each file, and four for each batch. |
+
+A multipart upload's pending object holds its ID, so one listing finds both kinds. The copy is tried on a temporary key first, since a server that
+ignores `x-amz-copy-source` would empty the file.
+
+In one run each on a loaded machine, 1,920 small files in one directory took 17.5 s instead of 2.1 s on rclone, and 1.8 s instead of 2.6 s on SeaweedFS.
+Exports and Icechunk's chunks need no pending object.
 
 ## S3's rules
 
@@ -61,7 +85,7 @@ resumes a download that has made progress. Parts above 8 MiB share 384 MiB on ea
 ## Cost
 
 Seconds for 1,000 chunks of 32 KiB, on three nodes and SeaweedFS, in alternating runs. The 32-core machine had a load above 100, and the new nodes were dev builds
-against a release build, so only large differences would show.
+against a release build, so only large differences would show. They had no leases.
 
 | write | `c489607` | now |
 | --- | --- | --- |

@@ -52,6 +52,8 @@ _BucketObject: TypeAlias = tuple[str, int, str]
 
 class BucketConnection:
     def __init__(self, connection: Connection, bucket_json: str) -> None: ...
+    @staticmethod
+    def wait_for_interrupted_writes(bucket_json: str) -> None: ...
     def list_objects(
         self, prefix: str, is_recursive: bool
     ) -> tuple[list[_BucketObject], list[str]]: ...
@@ -63,6 +65,7 @@ class BucketConnection:
     def create_objects(self, writes: list[tuple[str, str, int, int, int | None]]) -> list[int]: ...
 
 CLAIM_DIRECTORY: str
+PENDING_NAME_PREFIX: str
 
 def export_tree(target: object, prefix: str, files: dict[str, str]) -> str | None: ...
 

@@ -15,6 +15,7 @@ import icechunk
 import numpy as np
 import pytest
 import xarray as xr
+import zarr
 from hashfold.arrays import icechunk_session
 from hashfold.arrays.output import export, icechunk_output
 from icechunk.xarray import to_icechunk
@@ -245,6 +246,48 @@ def test_failed_write_leaves_the_session_as_it_was(
         lazy.isel(time=slice(4, 6)).to_zarr(session.store, **options)
     session.commit("Append")
     xr.testing.assert_equal(open_main(repository), EAGER.isel(time=slice(4)))
+
+
+def test_failed_write_keeps_a_deletion_in_a_session_in_memory(
+    lazy: xr.Dataset, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    repository = icechunk.Repository.create(icechunk.in_memory_storage())
+    commit_write(repository, xr.DataTree.from_dict({"deleted": lazy, "kept": lazy}))
+    session = repository.writable_session("main")
+    del zarr.open_group(session.store)["deleted"]
+    change_session = icechunk_output.SessionStore._change_session
+
+    def interrupt_write(*arguments: Any) -> None:
+        change_session(*arguments)
+        raise KeyboardInterrupt
+
+    monkeypatch.setattr(icechunk_output.SessionStore, "_change_session", interrupt_write)
+    for group in ("deleted", "kept"):
+        with pytest.raises(KeyboardInterrupt):
+            (lazy + 1).to_zarr(session.store, group=group, mode="a")
+    session.commit("Delete")
+    assert list(zarr.open_group(session.store, mode="r")) == ["kept"]
+    xr.testing.assert_equal(open_main(repository, group="kept"), EAGER)
+
+
+def test_merge_that_omits_the_chunks_of_the_nodes_is_an_error(
+    repository: icechunk.Repository, lazy: xr.Dataset, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    # Without compression, the earlier chunks have the sizes of the new ones.
+    commit_write(repository, lazy, encoding={"tas": {"compressors": None}})
+    session = repository.writable_session("main")
+    monkeypatch.setattr(icechunk.Session, "merge", lambda *_: None)
+    with pytest.raises(hashfold.UnsupportedFormatError, match="sessions of Icechunk"):
+        (lazy + 1).to_zarr(session.store, mode="r+")
+    assert not session.has_uncommitted_changes
+
+
+def test_url_inside_a_repository_is_refused(
+    repository: icechunk.Repository, url: str, storage_options: dict[str, Any], lazy: xr.Dataset
+) -> None:
+    commit_write(repository, lazy, group="a/b")
+    with pytest.raises(hashfold.ExistingStoreError, match=f"{url}.*group='a/b'"):
+        (lazy + 1).to_zarr(f"{url}/a/b", mode="w", storage_options=storage_options)
 
 
 def test_values_that_would_change_do_not_reach_the_session(

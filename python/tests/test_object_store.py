@@ -1,7 +1,9 @@
 """Opens datasets on a real S3 server on loopback: `rclone serve s3`, from rclone 1.65 or later."""
 
 import itertools
+import os
 import shutil
+import time
 from collections.abc import Iterator
 from pathlib import Path
 from types import SimpleNamespace
@@ -12,6 +14,7 @@ import numcodecs
 import pytest
 import s3fs
 import xarray as xr
+from hashfold import _native
 from hashfold.arrays import remote
 from hashfold.arrays.output import export
 from s3_servers import serve_bucket, wait_for_cache_expiry
@@ -287,3 +290,30 @@ def test_write_follows_a_changed_endpoint_variable(
         (lazy + 1).to_zarr("s3://bucket/out", mode="w", storage_options=options)
     xr.testing.assert_equal(xr.load_dataset(first_bucket / "out", engine="zarr"), eager)
     xr.testing.assert_equal(xr.load_dataset(bucket / "out", engine="zarr"), eager + 1)
+
+
+def create_write_marker(endpoint: str) -> Path:
+    """The marker of an interrupted write to `s3://bucket`. A wait for its leases removes it."""
+    name = _native.hash_blob(f"{endpoint} bucket".encode())
+    marker = Path(os.environ["XDG_CACHE_HOME"], "hashfold/buckets/writes", name, "marker")
+    marker.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+    marker.touch()
+    os.utime(marker, (time.time() - 17,) * 2)
+    return marker
+
+
+def test_export_lists_its_prefix_only_after_abandoned_leases_expire(
+    bucket: Path, storage_options: dict[str, Any], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    write_netcdf_files(bucket, 9)
+    computed = hashfold.open_dataset("s3://bucket/*.nc", storage_options=storage_options).compute()
+    marker, marker_states = create_write_marker(storage_options["endpoint_url"]), []
+    list_keys = export.ExportStore.list_keys
+
+    def record_marker_state(store: export.ExportStore, prefix: str) -> Any:
+        marker_states.append(marker.exists())
+        return list_keys(store, prefix)
+
+    monkeypatch.setattr(export.ExportStore, "list_keys", record_marker_state)
+    computed.to_zarr("s3://bucket/out", storage_options=storage_options)
+    assert marker_states == [False, False]

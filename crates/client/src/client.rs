@@ -2,6 +2,7 @@
 
 use crate::api::{JobStatus, binary};
 use crate::base_cache::{BaseCache, find_default_directory};
+use crate::buckets::WriteFence;
 use crate::connection::{Connection, Request};
 use crate::{ClientError, Result};
 use hyper::Method;
@@ -62,6 +63,7 @@ type ProgressCallback = Arc<dyn Fn(Progress<'_>) + Send + Sync>;
 pub struct Client {
     pub(crate) connection: Arc<Connection>,
     pub(crate) base_cache: Option<BaseCache>,
+    pub(crate) write_fence: Arc<WriteFence>,
     progress_callback: Option<ProgressCallback>,
     /// The longest time for which a node holds a request for an unfinished job.
     pub(crate) poll_timeout: Duration,
@@ -77,6 +79,7 @@ impl Client {
         Ok(Self {
             connection,
             base_cache,
+            write_fence: Arc::default(),
             progress_callback: None,
             sends_inputs: false,
             // Only a reply restarts the retry timeout, so a longer poll would use it up on healthy nodes.

@@ -57,13 +57,15 @@ pub(crate) enum AttemptError {
     Node {
         message: String,
         retry_after: Duration,
+        /// The node itself reported the failure, so it no longer executes the request.
+        is_answered: bool,
     },
     Client(ClientError),
 }
 
 impl AttemptError {
     pub fn from_message(message: impl Into<String>) -> Self {
-        Self::Node { message: message.into(), retry_after: Duration::ZERO }
+        Self::Node { message: message.into(), retry_after: Duration::ZERO, is_answered: false }
     }
 
     pub fn from_invalid_reply(cause: String) -> Self {
@@ -243,12 +245,16 @@ async fn read_error(response: Response<Incoming>) -> AttemptError {
     let body = read_body(response).await.unwrap_or_default();
     match serde_json::from_slice::<ErrorBody>(&body) {
         Ok(ErrorBody { code: ErrorCode::Unavailable, error: message, .. }) => {
-            AttemptError::Node { message, retry_after }
+            AttemptError::Node { message, retry_after, is_answered: true }
         }
         Ok(ErrorBody { code: ErrorCode::Overloaded, error: message, .. }) => {
             ClientError::Overloaded { message, retry_after }.into()
         }
         Ok(body) => ClientError::Rejected(body).into(),
-        Err(_) => AttemptError::Node { message: format!("HTTP status {status}"), retry_after },
+        Err(_) => AttemptError::Node {
+            message: format!("HTTP status {status}"),
+            retry_after,
+            is_answered: false,
+        },
     }
 }

@@ -214,6 +214,13 @@ def has_outdated_endpoint(file_system: AbstractFileSystem) -> bool:
     return actual != expected if expected else ".amazonaws.com" not in actual
 
 
+def wait_for_interrupted_writes(bucket_name: str, storage_options: Mapping[str, Any]) -> None:
+    """Returns once no node continues a write to the bucket that was interrupted on this machine."""
+    address = create_address_file_system(storage_options).address
+    bucket = {"name": bucket_name, "credentials": None, **address}
+    _native.BucketConnection.wait_for_interrupted_writes(json.dumps(bucket))
+
+
 class TreeFileSystem(NodeFileSystem):
     """A path is the hash of a stored object, then names. A file's version is its hash."""
 

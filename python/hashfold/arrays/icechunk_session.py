@@ -42,6 +42,9 @@ class ChunkObject(NamedTuple):
     chunk_id: bytes
     size_bytes: int
 
+    def encode_reference(self) -> tuple[Any, ...]:
+        return (self.chunk_id, ()), 0, self.size_bytes
+
 
 def is_icechunk_store(store: Any) -> bool:
     module = sys.modules.get("icechunk")
@@ -114,6 +117,17 @@ def find_location(session: Any) -> RepositoryLocation | None:
     return RepositoryLocation(storage["bucket"], prefix, options, takes_plain_chunks)
 
 
+def list_references(item: Any) -> Iterator[Any]:
+    """The encoded references to chunk objects in a part of a serialized session."""
+    match item:
+        case {"Ref": tuple() as reference}:
+            yield reference
+        case dict() | tuple():
+            for child in item.values() if isinstance(item, dict) else item:
+                if isinstance(child, dict | tuple):
+                    yield from list_references(child)
+
+
 def register_chunks(session: Any, chunks: Mapping[str, ChunkObject]) -> None:
     """Makes each Zarr key refer to an object in the repository, as if `session` had written it."""
     import msgpack
@@ -128,8 +142,7 @@ def register_chunks(session: Any, chunks: Mapping[str, ChunkObject]) -> None:
         """`empty` with the converted references under `item`, or `None` if there are none."""
         match item, empty:
             case {"Virtual": (location, *_)}, _ if location in unregistered:
-                chunk = unregistered.pop(location)
-                return {"Ref": ((chunk.chunk_id, ()), 0, chunk.size_bytes)}
+                return {"Ref": unregistered[location].encode_reference()}
             case dict(), _:
                 parts = {key: select_references(item[key], (empty or {}).get(key)) for key in item}
                 return {key: part for key, part in parts.items() if part} or None
@@ -140,10 +153,12 @@ def register_chunks(session: Any, chunks: Mapping[str, ChunkObject]) -> None:
     # Icechunk would take the session's own changes, if they were merged again, for a conflict.
     empty_copy = copy_without_changes(copy)
     fields = select_references(tuple(decode_fields(copy)), tuple(decode_fields(empty_copy)))
-    if unregistered:
+    if fields is not None:
+        session.merge(copy_session(session, msgpack.packb(fields)))
+    references = set(list_references(tuple(decode_fields(session))))
+    if not references.issuperset(chunk.encode_reference() for chunk in chunks.values()):
         version = sys.modules["icechunk"].__version__
         raise UnsupportedFormatError(f"the sessions of Icechunk {version} are not supported")
-    session.merge(copy_session(session, msgpack.packb(fields)))
 
 
 def has_repository(file_system: Any, path: str) -> bool:

@@ -170,6 +170,8 @@ def store_dataset(
             name = posixpath.relpath(normalize_path(file.path), root)
             if posixpath.basename(posixpath.dirname(name)) == _native.CLAIM_DIRECTORY:
                 continue
+            if posixpath.basename(name).startswith(_native.PENDING_NAME_PREFIX):
+                continue
             if replace(files.setdefault(name, file), path=file.path) != file:
                 raise InvalidInputError(f"two different files have the path {file.path}")
     hashes = upload_local_files([file for file in files.values() if not file.file_system], client)

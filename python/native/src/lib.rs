@@ -341,6 +341,7 @@ fn hash_file(python: Python<'_>, path: PathBuf) -> PyResult<String> {
 #[pymodule]
 fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add("KERNELS", PyBytes::new(module.py(), KERNELS))?;
+    module.add("PENDING_NAME_PREFIX", hashfold_client::api::PENDING_NAME_PREFIX)?;
     module.add("CLAIM_DIRECTORY", hashfold_client::CLAIM_DIRECTORY)?;
     module.add_function(wrap_pyfunction!(export::export_tree, module)?)?;
     commit::add_bindings(module)?;

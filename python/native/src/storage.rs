@@ -38,6 +38,16 @@ impl BucketConnection {
         Ok(Self { connection, bucket: parse_bucket(bucket_json)? })
     }
 
+    /// Needs no connection, since a computed result can be written after its client has closed.
+    #[staticmethod]
+    fn wait_for_interrupted_writes(python: Python<'_>, bucket_json: &str) -> PyResult<()> {
+        let bucket = parse_bucket(bucket_json)?;
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build()?;
+        let waiting = hashfold_client::Client::wait_for_interrupted_writes(&bucket);
+        python.detach(|| runtime.block_on(waiting));
+        Ok(())
+    }
+
     fn list_objects(
         &self,
         python: Python<'_>,
@@ -95,7 +105,15 @@ impl BucketConnection {
         let writes = writes.into_iter().map(|(key, hash, offset, length, gzip_level)| {
             let hash = parse_identifier(&hash)?;
             let condition = Some(WriteCondition::Absent);
-            Ok(BucketWrite { key, hash, offset, length: Some(length), gzip_level, condition })
+            Ok(BucketWrite {
+                key,
+                hash,
+                offset,
+                length: Some(length),
+                gzip_level,
+                condition,
+                is_immutable: true,
+            })
         });
         let writes = writes.collect::<PyResult<Vec<_>>>()?;
         self.connection.get().run_request(python, None, async |client| {

@@ -1,13 +1,20 @@
 //! Bodies of the routes that transfer objects between the nodes and S3 buckets.
 
-use hashfold_model::Hash;
+use hashfold_model::{Hash, NodeIndex};
 use serde::{Deserialize, Serialize};
+use std::time::Duration;
 use utoipa::ToSchema;
 
 /// The most objects in one request.
 pub const MAX_BUCKET_BATCH_LENGTH: usize = 1024;
 /// Starts a version that is a time in seconds. An object can change again within that second.
 pub const TIME_VERSION_PREFIX: &str = "time:";
+/// Starts the name of a temporary object, which a node creates beside a key that it replaces.
+pub const PENDING_NAME_PREFIX: &str = ".hashfold-pending-";
+/// How long a lease lasts after the issue of the last token that its client has sent back.
+pub const BUCKET_LEASE_DURATION: Duration = Duration::from_secs(8);
+/// How long a node's kernel retransmits the bytes of a write that has a lease.
+pub const BUCKET_SEND_TIMEOUT: Duration = Duration::from_secs(7);
 
 /// A bucket, and the credentials for one request. It has no `Debug`, so that no log can show them.
 #[derive(Clone, Serialize, Deserialize, ToSchema)]
@@ -115,6 +122,27 @@ pub struct BucketWriteRequest {
     /// Asks for the size of each written object, which compression determines.
     #[serde(default)]
     pub returns_sizes: bool,
+    /// The node stops when it expires. Without one, the node stops when the connection closes.
+    pub lease: Option<BucketLease>,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct BucketLeaseRequest {
+    /// The latest token of the lease to renew. Without it, the node issues a new lease.
+    pub lease: Option<BucketLease>,
+}
+
+/// A token of a lease, which the client sends back unchanged.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct BucketLease {
+    #[schema(value_type = u32)]
+    pub node: NodeIndex,
+    #[schema(value_type = String)]
+    pub id: Hash,
+    /// On the monotonic clock of `node`.
+    pub issued_at_ms: u64,
 }
 
 #[derive(Serialize, Deserialize, ToSchema)]
@@ -157,4 +185,7 @@ pub struct BucketWrite {
     /// Unless the key meets it or already has these bytes, the write is a conflict. The default is
     /// the state that the node finds first.
     pub condition: Option<WriteCondition>,
+    /// Every write of this key has the same contents, so the node need not cancel delayed ones.
+    #[serde(default)]
+    pub is_immutable: bool,
 }

@@ -2,9 +2,12 @@
 
 pub mod export;
 mod hash_cache;
+mod lease;
 mod paths;
 mod write;
+mod write_marker;
 
+pub(crate) use lease::WriteFence;
 pub use paths::is_bucket_url;
 pub(crate) use paths::resolve_path;
 

@@ -2,7 +2,9 @@
 
 use super::export::{is_claim_key, join_key};
 use super::hash_cache::HashCache;
-use crate::api::{Bucket, BucketCredentials, BucketObject, BucketPage, ErrorCode};
+use crate::api::{
+    Bucket, BucketCredentials, BucketObject, BucketPage, ErrorCode, PENDING_NAME_PREFIX,
+};
 use crate::file_tree::describe_tree;
 use crate::{Client, ClientError, HashedPath, Result};
 use hashfold_model::{Handle, Hash, Kind, Object};
@@ -158,7 +160,10 @@ impl Client {
             let prefix = join_key(key, "");
             let BucketPage { mut objects, directories, .. } =
                 self.list_bucket(bucket, &prefix, true).await?;
-            objects.retain(|object| !is_claim_key(&object.key));
+            let is_pending = |key: &str| {
+                key.rsplit('/').next().is_some_and(|name| name.starts_with(PENDING_NAME_PREFIX))
+            };
+            objects.retain(|object| !is_claim_key(&object.key) && !is_pending(&object.key));
             let markers = directories.into_iter().map(|key| key + "/");
             let markers: Vec<_> = markers.filter(|key| !is_claim_key(key)).collect();
             if objects.is_empty() && markers.is_empty() {

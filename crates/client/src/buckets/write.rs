@@ -4,23 +4,30 @@ use super::export::{Export, ExportError, ExportRefusal, ExportTarget};
 use super::export::{join_key, list_enclosing_claims};
 use super::{decode_list, paths::split_url};
 use crate::api::{
-    Bucket, BucketCreateRequest, BucketDescribeRequest, BucketObject, BucketWrite,
-    BucketWriteRequest, ErrorCode, MAX_BUCKET_BATCH_LENGTH, WriteCondition,
+    Bucket, BucketCreateRequest, BucketDescribeRequest, BucketObject, BucketWrite, ErrorCode,
+    MAX_BUCKET_BATCH_LENGTH, WriteCondition,
 };
 use crate::download::{Download, MAX_DOWNLOAD_ENTRY_COUNT};
-use crate::{Client, ClientError, Progress, Result};
+use crate::{Client, ClientError, Result};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use hashfold_model::{Handle, Hash, Kind, Tree};
-use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
-use std::{ops::Range, path::Path};
+use std::path::Path;
 
 const CONCURRENT_EXPORT_COUNT: usize = 64;
 
 fn create_write(key: String, blob: Handle, condition: Option<WriteCondition>) -> BucketWrite {
     let Handle { hash, size, .. } = blob;
-    BucketWrite { key, hash, offset: 0, length: Some(size), gzip_level: None, condition }
+    BucketWrite {
+        key,
+        hash,
+        offset: 0,
+        length: Some(size),
+        gzip_level: None,
+        condition,
+        is_immutable: false,
+    }
 }
 
 /// For a read, which a writer's credentials need not allow.
@@ -75,7 +82,8 @@ impl ExportTarget for TreeTarget<'_> {
     async fn write_files(&self, names: &[&str]) -> Result<()> {
         let writes = Vec::from_iter(names.iter().map(|name| {
             let key = join_key(&self.prefix, name);
-            create_write(key, self.blobs[*name], Some(WriteCondition::Absent))
+            let write = create_write(key, self.blobs[*name], Some(WriteCondition::Absent));
+            BucketWrite { is_immutable: true, ..write }
         }));
         let request_count = writes.len().min(super::MAX_REQUEST_COUNT) as u32;
         let _permits = self.request_permits.acquire_many(request_count).await;
@@ -101,29 +109,6 @@ impl TreeTarget<'_> {
 }
 
 impl Client {
-    /// Each of `writes` has a `length`. Returns the size of each written object.
-    pub async fn write_bucket_objects(
-        &self,
-        bucket: &Bucket,
-        writes: &[BucketWrite],
-    ) -> Result<Vec<u64>> {
-        let lengths: Option<Vec<_>> = writes.iter().map(|write| write.length).collect();
-        let lengths =
-            &lengths.ok_or_else(|| ClientError::InvalidInput("length is absent".into()))?;
-        let sizes = &Mutex::new(vec![0; writes.len()]);
-        let send_batch = |batch: Range<usize>, node_urls: Vec<String>| async move {
-            let (bucket, writes) = (bucket.clone(), writes[batch.clone()].into());
-            let request = BucketWriteRequest { bucket, writes, returns_sizes: true };
-            let decode = |body: Bytes| decode_list(&body, batch.len());
-            let written = self.call_bucket_route("write", request, &node_urls, decode).await?;
-            sizes.lock()[batch.clone()].copy_from_slice(&written);
-            self.report_progress(Progress::Downloaded { byte_count: lengths[batch].iter().sum() });
-            Ok(())
-        };
-        self.spread_batches(lengths, send_batch).await?;
-        Ok(std::mem::take(&mut sizes.lock()))
-    }
-
     /// The first of `keys` that has an object with contents, as far as the credentials show.
     async fn find_visible_object(
         &self,
@@ -172,6 +157,7 @@ impl Client {
     /// Checks all of `targets` before it writes the first, and replaces objects last.
     async fn write_closures(&self, name: &str, targets: Vec<(String, Handle)>) -> Result<()> {
         let bucket = &Bucket::from_environment(name)?;
+        self.wait_for_earlier_writes(bucket).await;
         let (blobs, trees): (Vec<_>, Vec<_>) =
             targets.into_iter().partition(|(_, handle)| handle.kind == Kind::Blob);
         let replacements = self.plan_replacements(bucket, blobs).await?;

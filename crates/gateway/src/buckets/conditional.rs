@@ -1,9 +1,10 @@
 //! Writes one object only while its key meets a [`WriteCondition`].
 //!
-//! The condition never changes during a write, so a node that has lost its client cannot replace
-//! what a later command wrote. The node checks it before each attempt, since some servers do not.
+//! The condition never changes during a write. The node checks it before each attempt, since some
+//! servers do not. On those, a write also needs a [`PendingObject`].
 
 use super::multipart::MIN_PART_BYTES;
+use super::pending::PendingObject;
 use super::{BACKOFF, MAX_RETRY_COUNT, OpenBucket, convert_metadata, find_refusal};
 use crate::error::{ApiError, Result};
 use bytes::Bytes;
@@ -11,6 +12,7 @@ use flate2::write::GzDecoder;
 use futures::TryStreamExt;
 use futures::stream::BoxStream;
 use hashfold_client::api::{BucketObject, ErrorCode, WriteCondition};
+use object_store::aws::AmazonS3;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode, PutPayload, UpdateVersion, path::Path};
 use std::io::Write;
 
@@ -18,6 +20,8 @@ pub(super) struct ObjectContents<'a> {
     /// Before compression.
     pub length: u64,
     pub gzip_level: Option<u32>,
+    /// No write of the key has other contents.
+    pub is_immutable: bool,
     /// Streams the contents, compressed at the given gzip level.
     pub create_stream: &'a (dyn Fn(Option<u32>) -> BoxStream<'a, Result<Bytes>> + Sync),
 }
@@ -40,6 +44,11 @@ pub(super) enum WriteRefusal {
 }
 
 impl OpenBucket {
+    /// It makes one attempt of each request, with the condition of `mode`.
+    pub(super) fn build_conditional_store(&self, mode: &PutMode) -> object_store::Result<AmazonS3> {
+        self.builder.clone().with_http_connector(self.connector.with_condition(mode)).build()
+    }
+
     /// An absent `condition` becomes the one that only the current version meets.
     async fn check_condition(
         &self,
@@ -134,37 +143,65 @@ impl OpenBucket {
         let chunks: Vec<Bytes> =
             if is_multipart { Vec::new() } else { create_stream().try_collect().await? };
         let payload = PutPayload::from_iter(chunks);
+        let payload_bytes = payload.content_length() as u64;
         let (mut upload, mut retry_count) = (None, 0);
         let (mut sends_condition, mut mismatch_count) = (true, 0);
+        let (mut pending, mut is_prepared) = (None::<PendingObject>, false);
         loop {
             let mode = match self.check_condition(path, &mut condition).await? {
                 ConditionStatus::Met(mode) if sends_condition => mode,
                 ConditionStatus::Met(_) => PutMode::Overwrite,
                 ConditionStatus::Unmet(current) => {
+                    self.remove_pending_object(pending).await;
                     return self.accept_existing_object(path, current, contents).await;
                 }
             };
-            let result = match &mut upload {
-                None if is_multipart => {
+            if !is_prepared {
+                is_prepared = true;
+                if is_multipart && upload.is_none() {
                     upload = Some(self.put_parts(path, create_stream(), contents.length).await?);
-                    // The parts may have taken long, so the condition is checked again.
+                }
+                // Without a condition, the credentials cannot read, and so cannot find other writes.
+                if !contents.is_immutable
+                    && condition.is_some()
+                    && (mode == PutMode::Overwrite || self.ignores_conditions(path).await?)
+                {
+                    pending = self.cancel_other_writes(path, &payload, upload.as_ref()).await?;
+                }
+                // Another write may have completed meanwhile.
+                if upload.is_some() || pending.is_some() {
                     continue;
                 }
-                None => {
+            }
+            let result = match (&mut upload, &pending) {
+                (None, Some(source)) => {
+                    self.copy_pending_object(source, path, &mode).await.map(|()| payload_bytes)
+                }
+                (None, None) => {
                     let options = mode.clone().into();
                     let put = self.single_attempt_store.put_opts(path, payload.clone(), options);
-                    put.await.map(|_| payload.content_length() as u64)
+                    put.await.map(|_| payload_bytes)
                 }
-                Some(upload) => self.complete_upload(upload, &mode).await,
+                (Some(upload), _) => self.complete_upload(upload, &mode).await,
             };
             let error = match result {
-                Ok(size) => return Ok(size),
+                Ok(size) => {
+                    self.remove_pending_object(pending).await;
+                    return Ok(size);
+                }
                 Err(error) => error,
             };
             let mut is_permanent = false;
-            match (find_refusal(&error).map(|refusal| refusal.classify_write()), mode) {
+            let refusal = find_refusal(&error).map(|refusal| match pending {
+                Some(_) if refusal.is_absence() => WriteRefusal::Conflict,
+                _ => refusal.classify_write(),
+            });
+            match (refusal, mode) {
                 (None, _) | (Some(WriteRefusal::FalseCondition), PutMode::Create) => {}
-                (Some(WriteRefusal::Conflict), _) => upload = None,
+                (Some(WriteRefusal::Conflict), _) => {
+                    self.remove_pending_object(pending.take()).await;
+                    (upload, is_prepared) = (None, false);
+                }
                 (Some(WriteRefusal::Permanent), _) | (_, PutMode::Overwrite) => is_permanent = true,
                 (Some(WriteRefusal::UnsupportedCondition), _) => sends_condition = false,
                 // Some servers match no ETag, not even the one that they keep reporting.
@@ -175,6 +212,7 @@ impl OpenBucket {
                     sends_condition = mismatch_count < 3;
                 }
             }
+            is_prepared &= sends_condition || pending.is_some();
             if is_permanent || retry_count == MAX_RETRY_COUNT {
                 return Err(self.convert_error(path.as_ref(), error));
             }

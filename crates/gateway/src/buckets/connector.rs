@@ -4,26 +4,27 @@
 //! its log and its errors. So only the error's code passes this layer.
 
 use super::document::{ListingSummary, read_root_name};
-use super::{BucketEndpoint, conditional::WriteRefusal};
+use super::{
+    BucketEndpoint, conditional::WriteRefusal, lease::WriteDeadline, socket::SocketConnector,
+};
 use axum::http::header::{CONTENT_RANGE, IF_MATCH, IF_NONE_MATCH};
 use axum::http::{HeaderMap, Method, StatusCode};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use hashfold_client::{ClientOptions, create_tls_configuration};
 use http_body_util::{BodyExt, Limited, StreamBody};
-use hyper::body::Incoming;
+use hyper::body::{Body, Incoming};
 use hyper_rustls::HttpsConnector;
-use hyper_util::client::legacy::{Client, connect::HttpConnector};
+use hyper_util::client::legacy::Client;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use object_store::PutMode;
 use object_store::client::{
     self, HttpClient, HttpError, HttpErrorKind, HttpRequest, HttpRequestBody, HttpResponse,
     HttpResponseBody, HttpService,
 };
-use std::{fmt, io, time::Duration};
+use std::{fmt, io, sync::Arc, time::Duration};
 use tokio::time::timeout;
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// For a response's header, and for each part of its body.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// A request with a body has one more second for each multiple of this.
@@ -82,7 +83,8 @@ impl std::error::Error for Refusal {}
 
 #[derive(Clone, Debug)]
 pub struct Connector {
-    client: Client<HttpsConnector<HttpConnector>, HttpRequestBody>,
+    client: Client<HttpsConnector<SocketConnector>, HttpRequestBody>,
+    tls: Arc<rustls::ClientConfig>,
     /// Added to each request after its signature, which need not cover them.
     headers: HeaderMap,
 }
@@ -92,18 +94,23 @@ impl Connector {
         let urls = endpoints.iter().map(ToString::to_string).collect();
         let tls = create_tls_configuration(&ClientOptions::new(urls, String::new()))
             .expect("there is no CA certificate to parse");
-        let mut sockets = HttpConnector::new();
-        sockets.enforce_http(false);
-        sockets.set_nodelay(true);
-        sockets.set_connect_timeout(Some(CONNECT_TIMEOUT));
+        Self::from_tls(Arc::new(tls), None)
+    }
+
+    /// A connector with its own connections, which send nothing after `deadline`.
+    pub fn with_deadline(&self, deadline: WriteDeadline) -> Self {
+        Self::from_tls(self.tls.clone(), Some(deadline))
+    }
+
+    fn from_tls(tls: Arc<rustls::ClientConfig>, deadline: Option<WriteDeadline>) -> Self {
         let client = Client::builder(TokioExecutor::new())
             .pool_timer(TokioTimer::new())
             .pool_idle_timeout(Duration::from_secs(15))
-            .build(HttpsConnector::from((sockets, tls)));
-        Self { client, headers: HeaderMap::new() }
+            .build(HttpsConnector::from((SocketConnector::new(deadline), tls.clone())));
+        Self { client, tls, headers: HeaderMap::new() }
     }
 
-    /// For the completion of a multipart upload, to which the library gives no condition.
+    /// For a copy or a multipart upload's completion, to which the library gives no condition.
     pub fn with_condition(&self, mode: &PutMode) -> Self {
         let (name, value) = match mode {
             PutMode::Create => (IF_NONE_MATCH, Some("*")),
@@ -120,13 +127,18 @@ impl Connector {
         let duration = IDLE_TIMEOUT + Duration::from_secs(send_seconds);
         // Only a listing is a GET with a query, and only multipart uploads use POST.
         let is_listing = request.method() == Method::GET && request.uri().query().is_some();
-        let expects_document = is_listing || request.method() == Method::POST;
+        let is_copy = request.headers().contains_key("x-amz-copy-source");
+        let expects_document = is_listing || is_copy || request.method() == Method::POST;
         let response = timeout(duration, self.client.request(request)).await;
         // The library repeats a POST only after this kind of error.
         let response = response.map_err(|error| HttpError::new(HttpErrorKind::Request, error))?;
         let mut response =
             response.map_err(|error| HttpError::new(HttpErrorKind::Request, error))?;
         let status = response.status();
+        // A server that ignores the source header has executed an empty PUT.
+        if status.is_success() && is_copy && response.body().is_end_stream() {
+            return convert_failure(StatusCode::NOT_IMPLEMENTED, None);
+        }
         if status.is_success() && expects_document {
             return check_document(response.map(limit_idle_time), is_listing).await;
         }

@@ -8,7 +8,10 @@ mod connector;
 mod document;
 mod endpoint;
 mod ingest;
+mod lease;
 mod multipart;
+mod pending;
+mod socket;
 mod write;
 
 pub use endpoint::BucketEndpoint;
@@ -19,6 +22,7 @@ use connector::{Connector, Refusal};
 use document::{ListedKey, ListingSummary};
 use hashfold_client::api::{Bucket, BucketObject, BucketPage, ErrorCode, TIME_VERSION_PREFIX};
 use hashfold_model::{Map, TenantId};
+use lease::{LeaseTable, WriteDeadline};
 use object_store::aws::{AmazonS3, AmazonS3Builder, AwsCredential};
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
@@ -27,6 +31,7 @@ use object_store::{
     StaticCredentialProvider,
 };
 use parking_lot::Mutex;
+use pending::ServerFeatures;
 use std::error::Error;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
@@ -57,6 +62,7 @@ pub struct BucketService {
     /// Created on first use, since it loads the system's certificates.
     connector: OnceLock<Connector>,
     large_part_permits: Arc<Semaphore>,
+    leases: OnceLock<Arc<LeaseTable>>,
     transfer_permits: Arc<Semaphore>,
     tenant_permits: Mutex<Map<TenantId, Arc<Semaphore>>>,
 }
@@ -96,6 +102,7 @@ impl BucketService {
             allowed_endpoints,
             connector: OnceLock::new(),
             large_part_permits: Arc::new(Semaphore::new(multipart::MAX_LARGE_PART_MIB as usize)),
+            leases: OnceLock::new(),
             transfer_permits: Arc::new(Semaphore::new(MAX_TRANSFER_COUNT)),
             tenant_permits: Mutex::default(),
         }
@@ -103,6 +110,14 @@ impl BucketService {
 
     /// Makes no request.
     pub fn open_bucket(&self, bucket: Bucket) -> Result<OpenBucket> {
+        self.open_bucket_until(bucket, None)
+    }
+
+    fn open_bucket_until(
+        &self,
+        bucket: Bucket,
+        deadline: Option<WriteDeadline>,
+    ) -> Result<OpenBucket> {
         check_bucket(&bucket)?;
         let endpoint: BucketEndpoint =
             bucket.get_endpoint().parse().map_err(ApiError::from_invalid_input)?;
@@ -136,15 +151,22 @@ impl BucketService {
             .with_region(bucket.get_region())
             .with_credentials(Arc::new(StaticCredentialProvider::new(credential)))
             .with_skip_signature(is_anonymous)
+            .with_disable_bulk_delete(true)
             .with_http_connector(connector.clone())
             .with_retry(RetryConfig { max_retries: 0, ..retries.clone() });
         let build_store =
             |builder: AmazonS3Builder| builder.build().map_err(ApiError::from_invalid_input);
+        let cleanup_store = build_store(builder.clone().with_retry(retries.clone()))?;
+        let connector =
+            deadline.map_or_else(|| connector.clone(), |end| connector.with_deadline(end));
+        let builder = builder.with_http_connector(connector.clone());
         Ok(OpenBucket {
+            cleanup_store,
             store: build_store(builder.clone().with_retry(retries))?,
             single_attempt_store: build_store(builder.clone())?,
             builder,
-            connector: connector.clone(),
+            connector,
+            features: ServerFeatures::default(),
             large_part_permits: self.large_part_permits.clone(),
             bucket,
         })
@@ -163,9 +185,12 @@ pub struct OpenBucket {
     store: AmazonS3,
     /// For a request that changes an object, whose condition is checked before each retry.
     single_attempt_store: AmazonS3,
+    /// For the cancellation of a write, which continues after the expiry of its lease.
+    cleanup_store: AmazonS3,
     /// Of `single_attempt_store`.
     builder: AmazonS3Builder,
     connector: Connector,
+    features: ServerFeatures,
     large_part_permits: Arc<Semaphore>,
     /// Without its credentials.
     bucket: Bucket,

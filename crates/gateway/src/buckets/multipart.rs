@@ -22,7 +22,7 @@ pub const MAX_LARGE_PART_MIB: u64 = 384;
 pub(super) struct OpenUpload {
     store: AmazonS3,
     path: Path,
-    id: MultipartId,
+    pub id: MultipartId,
     parts: Vec<PartId>,
     size_bytes: u64,
     is_complete: bool,
@@ -86,7 +86,7 @@ impl OpenBucket {
         let convert_error = |error| self.convert_error(path.as_ref(), error);
         let id = &self.store.create_multipart(path).await.map_err(convert_error)?;
         let mut upload = OpenUpload {
-            store: self.store.clone(),
+            store: self.cleanup_store.clone(),
             path: path.clone(),
             id: id.clone(),
             parts: Vec::new(),
@@ -108,8 +108,7 @@ impl OpenBucket {
         upload: &mut OpenUpload,
         mode: &PutMode,
     ) -> object_store::Result<u64> {
-        let connector = self.connector.with_condition(mode);
-        let store = self.builder.clone().with_http_connector(connector).build()?;
+        let store = self.build_conditional_store(mode)?;
         store.complete_multipart(&upload.path, &upload.id, upload.parts.clone()).await?;
         upload.is_complete = true;
         Ok(upload.size_bytes)

@@ -1,6 +1,7 @@
 //! Writes stored blobs to a bucket. An object appears whole or not at all.
 
 use super::conditional::ObjectContents;
+use super::lease::create_expiry_error;
 use super::{CONCURRENT_OBJECT_COUNT, MAX_KEY_BYTES, OpenBucket, check_text};
 use crate::GatewayState;
 use crate::error::{ApiError, Result};
@@ -8,12 +9,16 @@ use bytes::Bytes;
 use flate2::{Compression, write::GzEncoder};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
-use hashfold_client::api::{BucketWrite, ErrorCode, MAX_BATCHED_BLOB_BYTES, WriteCondition};
+use hashfold_client::api::{
+    Bucket, BucketLease, BucketWrite, ErrorCode, MAX_BATCHED_BLOB_BYTES, WriteCondition,
+};
 use hashfold_model::{CHUNK_BYTES, Kind, Location, TenantId};
 use std::sync::OnceLock;
-use std::{io::Write, ops::Range};
+use std::{io::Write, ops::Range, time::Duration};
 
 const CONCURRENT_CHUNK_COUNT: usize = 4;
+/// Lets a server finish the requests that it had received before a lease expired.
+const EXPIRY_REPLY_DELAY: Duration = Duration::from_secs(2);
 
 /// A write that has been checked against its blob.
 struct Transfer<'a> {
@@ -47,16 +52,41 @@ impl OpenBucket {
     pub async fn create_object(&self, key: &str, text: String) -> Result<()> {
         let bytes = Bytes::from(text);
         let create_stream = &|_| stream::iter([Ok(bytes.clone())]).boxed();
-        let contents =
-            ObjectContents { length: bytes.len() as u64, gzip_level: None, create_stream };
+        let contents = ObjectContents {
+            length: bytes.len() as u64,
+            gzip_level: None,
+            is_immutable: true,
+            create_stream,
+        };
         let condition = Some(WriteCondition::Absent);
         self.write_conditionally(&self.parse_key(key)?, condition, &contents).await.map(drop)
     }
 }
 
 impl GatewayState {
-    /// Checks all of `writes` before it starts the first. Returns the size of each object.
+    /// Sends nothing after the expiry of `lease`, or after it has returned.
     pub async fn write_objects(
+        &self,
+        tenant: TenantId,
+        bucket: Bucket,
+        writes: &[BucketWrite],
+        lease: Option<BucketLease>,
+    ) -> Result<Vec<u64>> {
+        let Some(lease) = lease else {
+            return self.write_batch(tenant, &self.buckets.open_bucket(bucket)?, writes).await;
+        };
+        let deadline = self.create_write_deadline(lease).await?;
+        let bucket = self.buckets.open_bucket_until(bucket, Some(deadline.clone()))?;
+        tokio::select! {
+            result = self.write_batch(tenant, &bucket, writes) => return result,
+            () = self.wait_for_expiry(lease, &deadline) => {}
+        }
+        tokio::time::sleep(EXPIRY_REPLY_DELAY).await;
+        Err(create_expiry_error())
+    }
+
+    /// Checks all of `writes` before it starts the first. Returns the size of each object.
+    async fn write_batch(
         &self,
         tenant: TenantId,
         bucket: &OpenBucket,
@@ -99,6 +129,7 @@ impl GatewayState {
         let contents = ObjectContents {
             length: transfer.range.end - transfer.range.start,
             gzip_level: *gzip_level,
+            is_immutable: transfer.write.is_immutable,
             create_stream: &|gzip_level| self.encode_range(tenant, &transfer, gzip_level),
         };
         bucket.write_conditionally(&bucket.parse_key(key)?, condition.clone(), &contents).await

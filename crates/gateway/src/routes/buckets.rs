@@ -9,9 +9,9 @@ use axum::{Json, body::Body, extract::State, http::StatusCode};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use hashfold_client::api::{
-    BucketCreateRequest, BucketDescribeRequest, BucketIngestRequest, BucketListRequest,
-    BucketObject, BucketPage, BucketReadRequest, BucketWriteRequest, ErrorCode,
-    MAX_BUCKET_BATCH_LENGTH, ObjectRecord,
+    BucketCreateRequest, BucketDescribeRequest, BucketIngestRequest, BucketLease,
+    BucketLeaseRequest, BucketListRequest, BucketObject, BucketPage, BucketReadRequest,
+    BucketWriteRequest, ErrorCode, MAX_BUCKET_BATCH_LENGTH, ObjectRecord,
 };
 use hashfold_node::Uploader;
 use utoipa_axum::{router::OpenApiRouter, routes};
@@ -26,6 +26,7 @@ pub fn create_routes() -> OpenApiRouter<Gateway> {
         .routes(routes!(read_bucket_range))
         .routes(routes!(ingest_bucket_objects))
         .routes(routes!(create_bucket_object))
+        .routes(routes!(renew_bucket_lease))
         .routes(routes!(write_bucket_objects))
 }
 
@@ -136,6 +137,24 @@ async fn create_bucket_object(
     Ok(StatusCode::NO_CONTENT)
 }
 
+/// Get or renew a lease for writes to a bucket
+#[utoipa::path(
+    post, path = "/v1/buckets/lease", request_body = BucketLeaseRequest,
+    responses((status = 200, body = BucketLease))
+)]
+async fn renew_bucket_lease(
+    State(gateway): State<Gateway>,
+    caller: Caller,
+    body: Body,
+) -> Result<Json<BucketLease>> {
+    caller.require_submitter()?;
+    let BucketLeaseRequest { lease } = gateway.read_json(caller.tenant, body).await?;
+    Ok(Json(match lease {
+        Some(lease) => gateway.renew_lease(lease).await?.0,
+        None => gateway.issue_lease(),
+    }))
+}
+
 /// Write stored blobs to a bucket
 #[utoipa::path(
     post, path = "/v1/buckets/write", request_body = BucketWriteRequest,
@@ -150,11 +169,10 @@ async fn write_bucket_objects(
     body: Body,
 ) -> Result<Response> {
     caller.require_submitter()?;
-    let BucketWriteRequest { bucket, writes, returns_sizes } =
+    let BucketWriteRequest { bucket, writes, returns_sizes, lease } =
         gateway.read_json(caller.tenant, body).await?;
     check_batch(&writes)?;
-    let bucket = gateway.buckets.open_bucket(bucket)?;
-    let sizes = gateway.write_objects(caller.tenant, &bucket, &writes).await?;
+    let sizes = gateway.write_objects(caller.tenant, bucket, &writes, lease).await?;
     Ok(match returns_sizes {
         true => Json(sizes).into_response(),
         false => StatusCode::NO_CONTENT.into_response(),

@@ -6,7 +6,7 @@ use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::{fs, thread, time::Duration};
 
 pub const ACCESS_KEY_ID: &str = "test-key-id";
@@ -24,6 +24,8 @@ pub enum Fault {
     Respond(&'static str, String, String),
     /// Closes the connection after this many bytes of the response.
     Disconnect(u64),
+    /// Sends the server's response to this channel instead of the client.
+    Capture(mpsc::Sender<String>),
     /// Selects the fault in the thread of this request, so it may block.
     Defer(Box<dyn FnOnce() -> Option<Fault> + Send>),
 }
@@ -64,11 +66,14 @@ fn relay_request(client: TcpStream, address: &str, state: &Mutex<ProxyState>) ->
             return write!(&client, "HTTP/1.1 {status}\r\n{headers}\r\n\r\n{body}");
         }
         Some(Fault::Disconnect(limit)) => limit,
-        Some(Fault::Defer(_)) | None => u64::MAX,
+        Some(Fault::Capture(_) | Fault::Defer(_)) | None => u64::MAX,
     };
     let mut server = TcpStream::connect(address)?;
     server.write_all(head.replacen("\r\n", "\r\nconnection: close\r\n", 1).as_bytes())?;
     server.write_all(&body)?;
+    if let Some(Fault::Capture(sender)) = fault {
+        return sender.send(io::read_to_string(server)?).map_err(io::Error::other);
+    }
     io::copy(&mut server.take(limit), &mut &client)?;
     client.shutdown(Shutdown::Both)
 }

@@ -3,6 +3,7 @@
 use crate::buckets::{Fixture, SESSION_TOKEN};
 use crate::common::s3_server::{Fault, wait_for_cache_expiry};
 use crate::common::{Cluster, generate_bytes};
+use hashfold_client::api::BUCKET_LEASE_DURATION;
 use parking_lot::Mutex;
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
@@ -50,13 +51,18 @@ fn create_response(status: &'static str, body: &str) -> Option<Fault> {
     Some(Fault::Respond(status, String::new(), body.into()))
 }
 
-/// With `is_tree`, the object is a file of an export, which is deleted between the commands.
+/// With `is_tree`, the object is a file of an export, which is deleted between the commands. The
+/// second command returns the key to its first state, so the abandoned write's condition is met.
 fn check_abandoned_write(kills_client: bool, is_tree: bool) {
     let fixture = Fixture::start();
+    if !is_tree {
+        fixture.storage.write_file("root/data/out/result", "new");
+    }
     let path = if is_tree { "out" } else { "out/result" };
-    let [old_hash, new_hash] = ["old", "new"].map(|text| {
-        fixture.cluster.workspace.write_file("out/result", text);
-        fixture.put_path(path)
+    let new_name = if is_tree { "other" } else { "result" };
+    let [old_hash, new_hash] = [("old", "result"), ("new", new_name)].map(|(text, name)| {
+        fixture.cluster.workspace.write_file(&format!("{text}/out/{name}"), text);
+        fixture.put_path(&format!("{text}/{path}"))
     });
     // The first PUT fails only after both commands, and its node would then repeat it.
     let (arrival_sender, arrivals) = mpsc::channel();
@@ -103,8 +109,9 @@ fn check_abandoned_write(kills_client: bool, is_tree: bool) {
     assert!(second.status().unwrap().success());
     drop(release_sender);
     let reply = io::read_to_string(abandoned_connection).unwrap();
-    assert_eq!(fixture.storage.read_file("root/data/out/result"), b"new");
-    assert!(reply.contains("was not replaced"), "{reply}");
+    assert_eq!(fixture.storage.read_file(&format!("root/data/out/{new_name}")), b"new");
+    assert_eq!(fixture.storage.get_path("root/data/out/result").exists(), !is_tree);
+    assert!(reply.contains("lease"), "{reply}");
 }
 
 #[test]
@@ -123,6 +130,114 @@ fn an_abandoned_export_does_not_change_a_newer_one() {
 #[ignore = "needs rclone 1.65 or later"]
 fn a_write_of_a_killed_client_does_not_replace_a_newer_object() {
     check_abandoned_write(true, false);
+}
+
+#[test]
+#[ignore = "needs rclone 1.65 or later"]
+fn a_slow_write_renews_its_lease_through_any_node() {
+    let fixture = Fixture::start();
+    let hash = put_contents(&fixture, "slow");
+    fixture.server.inject_faults(|head| {
+        head.starts_with("PUT /data/result").then(|| {
+            Fault::Defer(Box::new(|| {
+                thread::sleep(BUCKET_LEASE_DURATION.mul_f64(1.5));
+                None
+            }))
+        })
+    });
+    let endpoint = start_load_balancer(&fixture.cluster, |_, node| Some(node));
+    let arguments = ["get", &hash, "-o", "s3://data/result"];
+    fixture.run_with(&arguments, &[("HASHFOLD_ENDPOINT", &endpoint)]).expect_status(0);
+    assert_eq!(fixture.storage.read_file("root/data/result"), b"slow");
+}
+
+/// The first command's node sends no request after the delayed one, as if it had failed.
+fn check_delayed_request(size_bytes: usize) {
+    let fixture = Fixture::start();
+    let [old, new] = [0, 1].map(|seed| generate_bytes(size_bytes, seed));
+    let [old_hash, new_hash] = [&old, &new].map(|contents| put_contents(&fixture, contents));
+    let (arrival_sender, arrivals) = mpsc::channel();
+    let (release_sender, releases) = mpsc::channel::<()>();
+    let (reply_sender, replies) = mpsc::channel();
+    let mut channels = Some((arrival_sender, releases, reply_sender));
+    fixture.server.inject_faults(move |head| {
+        if channels.is_none() && head.contains(SESSION_TOKEN) {
+            return create_response("403 Forbidden", "");
+        }
+        let is_final = is_completion(head) || head.starts_with("PUT /data/out/result ");
+        let (arrival_sender, releases, reply_sender) = channels.take_if(|_| is_final)?;
+        Some(Fault::Defer(Box::new(move || {
+            arrival_sender.send(()).unwrap();
+            _ = releases.recv();
+            Some(Fault::Capture(reply_sender))
+        })))
+    });
+    let mut first = fixture.create_command(&["get", &old_hash, "-o", "s3://data/out/result"]);
+    // The second command does not find the first one's write marker, as on another machine.
+    first.env("XDG_CACHE_HOME", fixture.cluster.workspace.get_path("other-cache"));
+    let mut first = first.stdout(Stdio::null()).spawn().unwrap();
+    let arrival = arrivals.recv_timeout(REQUEST_TIMEOUT);
+    first.kill().unwrap();
+    first.wait().unwrap();
+    arrival.unwrap();
+    let arguments = ["get", &new_hash, "-o", "s3://data/out/result"];
+    fixture.run_with(&arguments, &[("AWS_SESSION_TOKEN", "second-token")]).expect_status(0);
+    drop(release_sender);
+    let reply = replies.recv_timeout(REQUEST_TIMEOUT).unwrap();
+    assert!(fixture.storage.read_file("root/data/out/result") == new, "{reply}");
+    assert_eq!(fs::read_dir(fixture.storage.get_path("root/data/out")).unwrap().count(), 1);
+}
+
+#[test]
+#[ignore = "needs rclone 1.65 or later"]
+fn a_delayed_put_does_not_replace_a_newer_object() {
+    check_delayed_request(9);
+}
+
+#[test]
+#[ignore = "needs rclone 1.65 or later"]
+fn a_delayed_completion_does_not_replace_a_newer_object() {
+    check_delayed_request(9 << 20);
+}
+
+#[test]
+#[ignore = "needs rclone 1.65 or later"]
+fn an_object_is_replaced_if_the_server_refuses_a_request_for_a_pending_object() {
+    let fixture = Fixture::start();
+    let put_expected_tree = |text: &str| {
+        fixture.cluster.workspace.write_file("a+b é%/result", text);
+        fixture.put_path("a+b é%")
+    };
+    for (pattern, status) in [
+        ("", ""),
+        ("x-amz-copy-source", "501 Not Implemented"),
+        ("x-amz-copy-source:", "200 OK"),
+        ("list-type", "403 Forbidden"),
+        ("hashfold-pending", "403 Forbidden"),
+        ("DELETE", "403 Forbidden"),
+    ] {
+        fixture.server.inject_faults(move |head| {
+            create_response(status, "").filter(|_| !pattern.is_empty() && head.contains(pattern))
+        });
+        let arguments = ["get", &put_contents(&fixture, pattern), "-o", "s3://data/a+b é%/result"];
+        fixture.run_command(&arguments).expect_status(0);
+        fixture.server.inject_faults(|_| None);
+        assert_eq!(fixture.put_path("s3://data/a+b é%"), put_expected_tree(pattern), "{pattern}");
+    }
+}
+
+#[test]
+#[ignore = "needs rclone 1.65 or later"]
+fn a_server_that_enforces_conditions_gets_no_pending_object() {
+    let fixture = Fixture::start();
+    fixture.server.inject_faults(|head| {
+        create_response("412 Precondition Failed", "").filter(|_| head.contains("if-match"))
+    });
+    let arguments = ["get", &put_contents(&fixture, "new"), "-o", "s3://data/result"];
+    fixture.run_command(&arguments).expect_status(0);
+    assert_eq!(fixture.storage.read_file("root/data/result"), b"new");
+    let heads = fixture.server.take_requests();
+    assert_eq!(heads.iter().filter(|head| !head.starts_with("HEAD")).count(), 2);
 }
 
 #[test]
@@ -169,7 +284,12 @@ fn a_put_names_the_version_that_it_replaces_if_the_server_allows_that() {
         let hash = put_contents(&fixture, text);
         fixture.run_command(&["get", &hash, "-o", "s3://data/result"]).expect_status(0);
         assert_eq!(fixture.storage.read_file("root/data/result"), text.as_bytes());
-        fixture.server.take_requests().into_iter().find(|head| head.starts_with("PUT")).unwrap()
+        fixture
+            .server
+            .take_requests()
+            .into_iter()
+            .find(|head| head.starts_with("PUT /data/result"))
+            .unwrap()
     };
     assert!(write_text("first").contains("if-none-match: *"));
     // The MD5 of "first".
@@ -312,7 +432,7 @@ fn an_abandoned_multipart_upload_is_aborted_before_its_delayed_completion() {
     let (_release_sender, releases) = mpsc::channel::<()>();
     let mut releases = Some(releases);
     fixture.server.inject_faults(move |head| {
-        if is_completion(head) || head.starts_with("DELETE") {
+        if is_completion(head) || head.starts_with("DELETE /data/large") {
             _ = head_sender.send(head.to_owned());
         }
         let releases = releases.take_if(|_| is_completion(head))?;

@@ -17,6 +17,7 @@ from zarr.core.sync import collect_aiterator, sync
 from zarr.storage import FsspecStore, MemoryStore
 
 from hashfold import _native
+from hashfold.arrays.file_systems import wait_for_interrupted_writes
 from hashfold.arrays.output.remote_writer import LazyChunks, RemoteStore, connect_nodes
 from hashfold.arrays.output.staged_store import (
     apply_to_keys,
@@ -168,6 +169,9 @@ class ExportStore(RemoteStore):
             files[name] = self._identify_contents(name, (self._staged.root / name).read_bytes())
 
         apply_to_keys(identify_file, sorted(self._staged_keys, key=is_metadata))
+        if self._s3_options is not None and isinstance(self._objects, FileSystemObjects):
+            # The nodes may still be writing an export whose objects were deleted since.
+            wait_for_interrupted_writes(self._objects.root, self._s3_options)
         if (cause := _native.export_tree(self, self._prefix, files)) is not None:
             raise create_refusal(self._url, cause)
 

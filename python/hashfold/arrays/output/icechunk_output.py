@@ -140,7 +140,7 @@ class SessionStore(RemoteStore):
     def _restore_session(self, earlier_session: Any) -> None:
         # Icechunk 1 remembers a discarded change of an array's shape, and then refuses the merge.
         for key in filter(is_metadata, self._staged_keys):
-            earlier = read_bytes(earlier_session.store, key)
+            earlier = self._base_documents.get(key)
             if earlier is not None and not self._is_hidden(key):
                 sync(self.target.set(key, create_buffer(earlier)))
         self._session.discard_changes()

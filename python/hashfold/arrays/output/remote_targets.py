@@ -20,7 +20,7 @@ from hashfold.arrays.output.icechunk_output import SessionStore
 from hashfold.arrays.output.remote_writer import RemoteStore, RemoteWriter
 from hashfold.arrays.output.zarr_output import current_writer
 from hashfold.arrays.storage import set_variable
-from hashfold.errors import ConcurrentWriteError, InvalidInputError
+from hashfold.errors import ConcurrentWriteError, ExistingStoreError, InvalidInputError
 
 # No other machine writes to these file systems of fsspec, and stores of obstore.
 LOCAL_PROTOCOLS = {"file", "local", "memory", "zip"}
@@ -133,18 +133,31 @@ class RemoteTarget:
             return icechunk_session.find_location(store.session) is not None
         return self._s3_options is not None
 
-    def find_repository(self) -> Any:
-        if self._s3_options is None:
-            return None
+    def _has_repository(self, path: str) -> bool:
         store: Any = self._location.store
-        path = self._url.partition("://")[2]
         keys = (f"{path}/{key}".partition("/")[2] for key in icechunk_session.REPOSITORY_KEYS)
-        if not any(map(FileSystemObjects(store).has_contents, keys)):
+        return any(map(FileSystemObjects(store).has_contents, keys))
+
+    def find_repository(self) -> Any:
+        path = self._url.partition("://")[2]
+        if self._s3_options is None or not self._has_repository(path):
             return None
         return icechunk_session.open_repository(path, self._s3_options)
 
+    def _check_enclosing_prefixes(self) -> None:
+        """No reader of a repository would see an export under its prefix."""
+        parts = self._url.partition("://")[2].split("/")
+        for length in range(1, len(parts)) if self._s3_options is not None else ():
+            path, group = "/".join(parts[:length]), "/".join(parts[length:])
+            if self._has_repository(path) and not self._has_repository(f"{path}/{group}"):
+                raise ExistingStoreError(
+                    f"cannot write {self._url}: it is inside the Icechunk repository s3://{path}. "
+                    f"Write to that URL with group={group!r}, or to a prefix outside it"
+                )
+
     def check_options(self, options: Mapping[str, Any], is_deferred: bool) -> None:
         """Refuses a write before its job runs."""
+        self._check_enclosing_prefixes()
         if is_deferred and self.find_repository():
             raise InvalidInputError(
                 f"compute=False with Dask variables cannot be one commit to {self._url}; write to "
