@@ -52,7 +52,8 @@ None of the rejected options was built, so they have no numbers.
 
 - Half of the addresses can no longer change at once without the command, and a cluster of two cannot replace an old copy without it.
   `cluster up` marks the directories itself if that loses nothing, and so reads each log once more when no node runs.
-- The upgrade fixtures start on new ports, so they now pass through a restore, in which only the source replays the old entries.
+- On new ports, the upgrade fixtures passed through a restore, in which only the source replays the old entries. They now keep their
+  ports, each in a network namespace, and one more test of each release restores it.
 - A move asks every live member for one sync count. A member without a lease asks one seed every 2 s whether it is fenced.
 - Each node but the source scans a peer's control table once, and receives the records since its own last checkpoint.
 - Copies of a stopped cluster that start at their own addresses look like a restart, and serve without the command. Above 24 nodes,

@@ -4,6 +4,8 @@
 //! release that changes a stored format adds one.
 
 mod common;
+#[path = "../../transport/tests/common/namespace.rs"]
+mod namespace;
 mod upgrade;
 
 use common::graph::GraphText;

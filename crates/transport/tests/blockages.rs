@@ -4,34 +4,20 @@
 
 #[expect(dead_code)]
 mod common;
+#[path = "common/namespace.rs"]
+mod namespace;
 
 use bytes::Bytes;
 use common::*;
 use hashfold_transport::tls::{Credentials, PROTOCOL_VERSION, TlsOptions, start_transport};
 use hashfold_transport::{CallError, Tasks, Transport};
+use namespace::enter_namespace;
 use std::{net::TcpListener, process::Command, time::Duration};
 
-const NAMESPACE_VARIABLE: &str = "HASHFOLD_TEST_IN_NAMESPACE";
+const LINK_OPTIONS: &str = "mtu 1500 gso_max_size 1500 gso_max_segs 1";
 
 fn run_shell(script: &str) {
     assert!(Command::new("sh").args(["-ec", script]).status().unwrap().success(), "{script}");
-}
-
-/// Returns true in a child process that runs the calling test, and false once that has passed.
-fn enter_namespace() -> bool {
-    if std::env::var_os(NAMESPACE_VARIABLE).is_some() {
-        run_shell("ip link set lo up mtu 1500 gso_max_size 1500 gso_max_segs 1");
-        return true;
-    }
-    let mut command = Command::new("unshare");
-    command.args(["--map-root-user", "--net"]).arg(std::env::current_exe().unwrap());
-    command
-        .args(["--include-ignored", "--exact", std::thread::current().name().unwrap()])
-        .env(NAMESPACE_VARIABLE, "1");
-    let output = command.output().unwrap();
-    let text = String::from_utf8_lossy(&output.stdout);
-    assert!(text.contains("1 passed"), "{text}{}", String::from_utf8_lossy(&output.stderr));
-    false
 }
 
 fn drop_packets(hook: &str, condition: &str) {
@@ -69,7 +55,7 @@ async fn call_with_large_payload(node: &Transport) -> Result<(), CallError> {
 }
 
 async fn check_lost_large_packets(hook: &str, port_field: &str) {
-    if !enter_namespace() {
+    if !enter_namespace(LINK_OPTIONS) {
         return;
     }
     let tasks = Tasks::new();
@@ -119,7 +105,7 @@ async fn peer_is_unreachable_while_a_local_filter_drops_large_requests() {
 #[tokio::test]
 #[ignore = "needs user namespaces, nft and ip"]
 async fn connection_that_a_firewall_forgets_is_replaced() {
-    if !enter_namespace() {
+    if !enter_namespace(LINK_OPTIONS) {
         return;
     }
     let tasks = Tasks::new();

@@ -234,14 +234,8 @@ impl Cluster {
         cluster
     }
 
-    /// Takes the cluster directory in `workspace`, and gives its nodes the workspace's ports.
+    /// Takes the cluster directory in `workspace`.
     pub fn from_stopped_nodes(workspace: Workspace) -> Self {
-        let path = workspace.get_path("cluster");
-        let mut directory = hashfold_client::ClusterDirectory::open(&path).unwrap();
-        for (node, port) in directory.nodes.iter_mut().zip((workspace.1 as u16..).step_by(2)) {
-            (node.peer_port, node.api_port) = (port, port + 1);
-        }
-        directory.save().unwrap();
         let cluster = Self { workspace, nodes: Default::default() };
         *cluster.nodes.lock() = cluster.list_nodes();
         cluster

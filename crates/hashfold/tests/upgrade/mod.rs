@@ -1,6 +1,11 @@
 //! Starts this build on a whole cluster that an earlier release wrote with `write_fixture.py`.
+//!
+//! A cluster at new addresses is restored from one node's log. So that each node replays its own, the
+//! tests keep the fixtures' ports, each test in its own network namespace.
 
 use crate::common::{Cluster, CommandOutput, Workspace, get_count, get_text, hash_blob};
+use crate::namespace::enter_namespace;
+use hashfold_client::ClusterDirectory;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
@@ -20,22 +25,27 @@ macro_rules! declare_release_tests {
 
             #[test]
             fn earlier_cluster_opens_whole_and_charges_no_step_again() {
-                check_first_start(Fixture::extract($release));
+                run_check($release, check_first_start);
             }
 
             #[test]
             fn earlier_bundles_replay_even_with_the_limits_of_a_failed_job() {
-                check_bundles(Fixture::extract($release));
+                run_check($release, check_bundles);
             }
 
             #[test]
             fn earlier_packs_restore_the_inputs_of_an_unfinished_job() {
-                check_packs(Fixture::extract($release));
+                run_check($release, check_packs);
             }
 
             #[test]
             fn earlier_cluster_survives_crashes_during_its_first_start_and_the_loss_of_its_caches() {
-                check_crashes_during_first_start(Fixture::extract($release));
+                run_check($release, check_crashes_during_first_start);
+            }
+
+            #[test]
+            fn earlier_backup_is_restored_at_new_addresses() {
+                run_check($release, check_restore);
             }
         }
     )*};
@@ -100,6 +110,12 @@ fn contains_value(found: &Value, expected: &Value) -> bool {
     }
 }
 
+fn run_check(release: &str, check: fn(Fixture)) {
+    if enter_namespace("") {
+        check(Fixture::extract(release));
+    }
+}
+
 impl Fixture {
     /// Starts no node.
     fn extract(release: &str) -> Self {
@@ -123,6 +139,13 @@ impl Fixture {
     #[track_caller]
     fn expect_record(&self, token: &str, arguments: &[&str]) -> Value {
         self.run_command(token, arguments).expect_status(0).get_last_record()
+    }
+
+    /// The nodes that replaced their control logs, in a restore or as new disks.
+    fn count_admitted_nodes(&self) -> usize {
+        let paths = (0..NODE_COUNT).map(|index| format!("cluster/logs/node-{index}.log"));
+        let logs = paths.map(|path| self.cluster.workspace.read_file(&path));
+        logs.filter(|log| String::from_utf8_lossy(log).contains("admitted to the cluster")).count()
     }
 
     fn check_queries(&self) {
@@ -245,6 +268,7 @@ fn read_files(path: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
 fn check_first_start(fixture: Fixture) {
     fixture.cluster.restart();
     fixture.check_everything();
+    assert_eq!(fixture.count_admitted_nodes(), 0);
     for index in 0..NODE_COUNT {
         // An earlier release starts only on a directory with its own file or without any `format.*`.
         for name in
@@ -254,6 +278,20 @@ fn check_first_start(fixture: Fixture) {
         }
         assert!(fixture.get_store_path(index).join(FORMAT_FILE).exists());
     }
+}
+
+fn check_restore(fixture: Fixture) {
+    let path = fixture.cluster.workspace.get_path("cluster");
+    let mut directory = ClusterDirectory::open(&path).unwrap();
+    directory.nodes.iter_mut().for_each(|node| node.peer_port -= 1000);
+    directory.save().unwrap();
+    fixture.cluster.expect_success(&["cluster", "restore"]);
+    fixture.cluster.restart();
+    assert_eq!(fixture.count_admitted_nodes(), NODE_COUNT);
+    fixture.check_queries();
+    fixture.check_uploads();
+    fixture.check_unfinished_job();
+    fixture.cluster.expect_success(&["cluster", "ok-to-stop", "--wait", "180"]);
 }
 
 fn check_bundles(fixture: Fixture) {
@@ -295,4 +333,5 @@ fn check_crashes_during_first_start(fixture: Fixture) {
     fixture.cluster.restart();
     fixture.check_everything();
     fixture.check_retention();
+    assert_eq!(fixture.count_admitted_nodes(), 0);
 }
