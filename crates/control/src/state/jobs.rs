@@ -1,7 +1,7 @@
 //! Jobs, their coordinators, and the gate that their coverage puts on changes of the voters.
 //!
 //! Invariant: the coverage of every unfinished job is valid for the voters, and in a joint
-//! configuration for both sets of voters.
+//! configuration for both sets of voters. Only a restore breaks it, until the job renews its coverage.
 
 use super::{CommandError, MemberState, State, Transaction};
 use crate::entry::Transition;
@@ -9,7 +9,7 @@ use crate::record::{
     Record, Records, Value, derive_job_key, derive_progress_key, derive_tenant_job_key,
 };
 use crate::{JobEnd, JobEntry, JobSpec, Rejection};
-use hashfold_model::{Coverage, DiskId, JobId, Map, NodeIndex};
+use hashfold_model::{Coverage, DiskId, JobId, Map, NodeIndex, Set};
 use std::sync::Arc;
 
 /// In a larger cluster, leading and coordinating can each take most of a core.
@@ -36,14 +36,18 @@ impl State {
         jobs.map(|job| job.id).collect()
     }
 
-    /// Whether `transition` keeps every coverage valid and a majority of the voters up.
+    /// Whether `transition` keeps every valid coverage valid and a majority of the voters up.
     pub fn permits_transition(&self, transition: &Transition) -> bool {
         let membership = &self.membership;
         let voters = membership.list_voters_after(transition);
         let up_count = voters.iter().filter(|voter| membership.is_disk_up(**voter)).count();
-        membership.transition.is_none()
-            && up_count > voters.len() / 2
-            && self.list_blocking_jobs(&voters).is_empty()
+        let mut blocking_jobs = self.list_blocking_jobs(&voters);
+        if transition.removed.is_empty() && !blocking_jobs.is_empty() {
+            // After a restore, a job may need the new voters to renew its coverage, or to end.
+            let uncovered_jobs = Set::from_iter(self.list_blocking_jobs(&membership.list_voters()));
+            blocking_jobs.retain(|job| !uncovered_jobs.contains(job));
+        }
+        membership.transition.is_none() && up_count > voters.len() / 2 && blocking_jobs.is_empty()
     }
 
     /// All pending changes of the voters, or else a part of them that is permitted now.

@@ -1,7 +1,7 @@
 //! Clusters that are restored from copies of their disks.
 
 use crate::harness::*;
-use hashfold_control::{Command, Tuning};
+use hashfold_control::{Command, Coverage, Tuning};
 use std::time::Duration;
 use tokio::time::sleep;
 
@@ -195,6 +195,27 @@ async fn any_subset_of_a_rolling_backup_is_restored() {
         cluster.wait_until_settled().await;
         cluster.assert_published(0..u64::from(*copied.last().unwrap()) + 1).await;
     }
+}
+
+/// The job cannot renew its coverage, or even fail, until there are enough replica holders.
+#[tokio::test(start_paused = true)]
+async fn a_coverage_that_a_restore_invalidated_blocks_removals_but_not_promotions() {
+    let mut cluster = Cluster::start(5).await;
+    let replicas = Coverage::Replicas { disks: cluster.get_control(0).get_voters() };
+    cluster.propose(0, create_start(1, 0, Some(replicas))).await.unwrap();
+    cluster.restart_all_nodes().await;
+    cluster.mark_for_restore(&[2, 3, 4]).await;
+    cluster.start_nodes(0..2).await;
+    cluster.wait_until_settled().await;
+    (2..4).for_each(|node| cluster.disks[&node].wipe());
+    cluster.start_nodes(2..4).await;
+    cluster.wait_until_settled().await;
+    assert_eq!(cluster.get_control(0).get_voters().len(), 4);
+
+    cluster.propose(0, Command::Remove { node: 4 }).await.unwrap();
+    sleep(Duration::from_secs(30)).await;
+    assert!(cluster.get_view(0).find_member(4).is_some());
+    assert_eq!(cluster.get_control(0).list_blocking_jobs(), [derive_job(1)]);
 }
 
 #[tokio::test(start_paused = true)]
