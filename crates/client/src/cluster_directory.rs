@@ -5,16 +5,19 @@
 //! credentials/   ca.pem, ca-key.pem, admin-token
 //! graph-cache/   the last large graphs that clients submitted
 //! node-N/        a node's data directory
+//! origin         the path for which the ports were assigned
 //! logs/ run/     each node's log, and its process ID in a file that is locked while it runs
 //! ```
 
 use crate::ClientOptions;
 use hashfold_model::NodeIndex;
 use serde::{Deserialize, Serialize};
+use std::fs::{File, TryLockError};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 const FORMAT_VERSION: u32 = 1;
+const ORIGIN_FILE: &str = "origin";
 
 fn add_path(path: &Path, error: impl Into<io::Error>) -> io::Error {
     let error = error.into();
@@ -33,7 +36,7 @@ pub fn write_private_file(path: &Path, contents: &[u8]) -> io::Result<()> {
         file.write_all(contents)?;
         file.as_file().sync_all()?;
         file.persist(path)?;
-        std::fs::File::open(parent)?.sync_all()
+        File::open(parent)?.sync_all()
     };
     write().map_err(|error| add_path(path, error))
 }
@@ -63,6 +66,16 @@ impl LocalNode {
     pub fn get_endpoint(&self) -> String {
         format!("http://127.0.0.1:{}", self.api_port)
     }
+}
+
+/// The directory for which the ports in a `cluster.json` were assigned.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DirectoryOrigin {
+    SamePath,
+    /// The directory was copied or renamed.
+    OtherPath,
+    /// Earlier releases did not record it.
+    Unknown,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -112,6 +125,47 @@ impl ClusterDirectory {
 
     pub fn save(&self) -> io::Result<()> {
         write_private_file(&self.path.join(Self::MANIFEST), &serde_json::to_vec_pretty(self)?)
+    }
+
+    fn encode_path(&self) -> io::Result<Vec<u8>> {
+        Ok(self.path.canonicalize()?.into_os_string().into_encoded_bytes())
+    }
+
+    pub fn read_origin(&self) -> io::Result<DirectoryOrigin> {
+        Ok(match std::fs::read(self.path.join(ORIGIN_FILE)) {
+            Ok(path) if path == self.encode_path()? => DirectoryOrigin::SamePath,
+            Ok(_) => DirectoryOrigin::OtherPath,
+            Err(_) => DirectoryOrigin::Unknown,
+        })
+    }
+
+    /// Records that the saved ports are this directory's own.
+    pub fn save_origin(&self) -> io::Result<()> {
+        write_private_file(&self.path.join(ORIGIN_FILE), &self.encode_path()?)
+    }
+
+    /// The node's process ID, if it is running.
+    pub fn find_process(&self, index: NodeIndex) -> Option<u32> {
+        let file = File::open(self.get_pid_path(index)).ok()?;
+        let is_locked = matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock));
+        is_locked.then(|| io::read_to_string(file).ok()?.trim().parse().ok())?
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.nodes.iter().any(|node| self.find_process(node.index).is_some())
+    }
+
+    /// Fails if the endpoints may be those of the directory's original, which accepts the same tokens.
+    pub fn validate_endpoints(&self) -> io::Result<()> {
+        let has_data =
+            || self.nodes.iter().any(|node| self.get_data_directory(node.index).exists());
+        if self.read_origin()? == DirectoryOrigin::SamePath || self.is_running() || !has_data() {
+            return Ok(());
+        }
+        Err(io::Error::other(
+            "the cluster has not started since its directory was copied, renamed or upgraded, so its \
+             ports may belong to another cluster; start it with `hashfold cluster up`",
+        ))
     }
 
     /// The endpoints of all nodes, and the admin token.

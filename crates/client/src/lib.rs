@@ -28,7 +28,7 @@ pub use buckets::export::{CLAIM_DIRECTORY, Export, ExportError, ExportRefusal, E
 pub use buckets::is_bucket_url;
 pub use client::{Client, ClientOptions, Progress};
 pub use cluster_directory::{
-    ClusterDirectory, CredentialsDirectory, LocalNode, write_private_file,
+    ClusterDirectory, CredentialsDirectory, DirectoryOrigin, LocalNode, write_private_file,
 };
 pub use connection::create_tls_configuration;
 pub use download::{ClosureSource, Download, write_closure};

@@ -136,7 +136,7 @@ pub fn run_cluster_command(global: &GlobalOptions, command: ClusterCommand) -> R
 
 /// Whether `path` holds a cluster of which no node runs.
 pub fn is_cluster_down(path: &Path) -> bool {
-    ClusterDirectory::open(path).is_ok_and(|directory| !restore::is_running(&directory))
+    ClusterDirectory::open(path).is_ok_and(|directory| !directory.is_running())
 }
 
 fn list_indexes(directory: &ClusterDirectory) -> Vec<NodeIndex> {
@@ -201,7 +201,7 @@ async fn start_cluster(
     drop(lock);
 
     let indexes = list_indexes(&directory);
-    let was_stopped = |index: &&NodeIndex| process::find_process(&directory, **index).is_none();
+    let was_stopped = |index: &&NodeIndex| directory.find_process(**index).is_none();
     let started: Vec<_> = indexes.iter().filter(was_stopped).copied().collect();
     let members = match Launch::new(path, &directory, &indexes).wait_until_ready().await {
         Ok(members) => members,
@@ -234,7 +234,7 @@ async fn start_node(path: &Path, index: NodeIndex) -> Result<()> {
     let mut launch = Launch::new(path, &directory, &[index]);
     launch.start_stopped_nodes().await?;
     // Waiting without a majority would block a script that starts the nodes one by one.
-    let is_running = |index: &NodeIndex| process::find_process(&directory, *index).is_some();
+    let is_running = |index: &NodeIndex| directory.find_process(*index).is_some();
     let running_count = list_indexes(&directory).into_iter().filter(is_running).count();
     if 2 * running_count <= directory.nodes.len() {
         eprintln!("Node {index} is running, and serves once a majority of the nodes is up.");

@@ -9,7 +9,13 @@ use std::time::Duration;
 pub fn connect(global: &GlobalOptions) -> anyhow::Result<Client> {
     let token = read_variable("HASHFOLD_TOKEN");
     let mut options = match &global.cluster {
-        Some(path) => ClusterDirectory::open(path)?.get_client_options()?,
+        Some(path) => {
+            let directory = ClusterDirectory::open(path)?;
+            if global.endpoint.is_empty() {
+                directory.validate_endpoints().with_context(|| path.display().to_string())?;
+            }
+            directory.get_client_options()?
+        }
         None if global.endpoint.is_empty() => {
             bail!("no cluster is given: pass --cluster DIR, or --endpoint URL with HASHFOLD_TOKEN")
         }

@@ -162,7 +162,9 @@ impl Connection {
     #[staticmethod]
     fn open_directory(path: PathBuf, token: Option<String>) -> PyResult<Self> {
         let options = ClusterDirectory::open(&path)
-            .and_then(|directory| directory.get_client_options())
+            .and_then(|directory| {
+                directory.validate_endpoints().and(directory.get_client_options())
+            })
             .map_err(|error| InvalidInputError::new_err(format!("{}: {error}", path.display())))?;
         Self::open(ClientOptions { token: token.unwrap_or(options.token), ..options })
     }

@@ -1,12 +1,10 @@
 //! Starts local nodes and waits until they serve.
 
-use super::process::{
-    POLL_INTERVAL, are_ports_free, assign_ports, find_process, spawn_node, stop_nodes,
-};
-use super::restore::{is_running, separate_relocated_cluster};
+use super::process::{POLL_INTERVAL, are_ports_free, assign_ports, spawn_node, stop_nodes};
+use super::restore::separate_relocated_cluster;
 use crate::ExitStatus;
 use anyhow::{Context, Result, anyhow};
-use hashfold_client::{Client, ClusterDirectory, LocalNode};
+use hashfold_client::{Client, ClusterDirectory, DirectoryOrigin, LocalNode};
 use hashfold_model::{MemberRole, NodeIndex};
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -37,6 +35,30 @@ fn has_taken_port(node: &LocalNode) -> bool {
         std::thread::sleep(POLL_INTERVAL * u32::from(is_taken));
         is_taken
     })
+}
+
+/// Gives all nodes of a stopped cluster new ports if it may be a copy. At the port of a stopped node, it
+/// would answer the original's clients and peers.
+fn replace_shared_ports(directory: &mut ClusterDirectory) -> Result<()> {
+    let origin = directory.read_origin()?;
+    let mut displaced_nodes = directory.nodes.iter().filter(|node| has_taken_port(node));
+    let may_be_copy = match origin {
+        DirectoryOrigin::SamePath => 2 * displaced_nodes.count() >= directory.nodes.len(),
+        DirectoryOrigin::OtherPath => true,
+        DirectoryOrigin::Unknown => displaced_nodes.next().is_some(),
+    };
+    if may_be_copy {
+        eprintln!(
+            "All nodes get new ports, because the directory has a new path or ports are in use."
+        );
+        let indexes = Vec::from_iter(directory.nodes.iter().map(|node| node.index));
+        assign_ports(directory, &indexes)?;
+        directory.save()?;
+    }
+    if origin != DirectoryOrigin::SamePath {
+        directory.save_origin()?;
+    }
+    Ok(())
 }
 
 /// Stops a node that has left the cluster, and takes it out of `cluster.json`.
@@ -131,15 +153,13 @@ impl<'a> Launch<'a> {
         let mut directory = ClusterDirectory::open(self.path)?;
         self.pending.retain(|index, _| directory.nodes.iter().any(|node| node.index == *index));
         let (mut stopped, mut displaced) = (Vec::new(), Vec::new());
-        let is_first_start = !is_running(&directory);
+        if !directory.is_running() {
+            replace_shared_ports(&mut directory)?;
+        }
         for node in &directory.nodes {
-            let Some(child) = self.pending.get_mut(&node.index) else {
-                // The seeds must not name the cluster from which this directory was copied.
-                displaced.extend((is_first_start && has_taken_port(node)).then_some(node.index));
-                continue;
-            };
+            let Some(child) = self.pending.get_mut(&node.index) else { continue };
             let exit_status = child.as_mut().map(Child::try_wait).transpose()?.flatten();
-            if find_process(&directory, node.index).is_some() {
+            if directory.find_process(node.index).is_some() {
                 continue;
             }
             stopped.push(node.index);

@@ -56,13 +56,6 @@ pub fn assign_ports(directory: &mut ClusterDirectory, indexes: &[NodeIndex]) -> 
     Ok(())
 }
 
-/// The node's process ID, if it is running.
-pub fn find_process(directory: &ClusterDirectory, index: NodeIndex) -> Option<u32> {
-    let file = File::open(directory.get_pid_path(index)).ok()?;
-    let is_locked = matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock));
-    is_locked.then(|| std::io::read_to_string(file).ok()?.trim().parse().ok())?
-}
-
 fn open_for_append(path: &Path) -> Result<File> {
     create_private_directory(path.parent().expect("the path is inside the cluster directory"))?;
     let file = File::options().create(true).read(true).append(true).open(path);
@@ -128,7 +121,7 @@ fn detach_process(command: &mut Command, pid_file: File) {
 
 /// Returns once the nodes `indexes` have exited. Kills those that ignore SIGTERM.
 pub fn stop_nodes(directory: &ClusterDirectory, indexes: &[NodeIndex]) -> Result<()> {
-    let list_processes = || indexes.iter().filter_map(|index| find_process(directory, *index));
+    let list_processes = || indexes.iter().filter_map(|index| directory.find_process(*index));
     // SIGCONT lets a paused node handle SIGTERM.
     for signals in [&[Signal::TERM, Signal::CONT][..], &[Signal::KILL]] {
         for pid in list_processes().filter_map(|pid| Pid::from_raw(pid.try_into().ok()?)) {

@@ -2,20 +2,15 @@
 //! cluster when they start.
 
 use super::launch::{has_store, lock_directory};
-use super::process::find_process;
 use anyhow::{Context, Result, ensure};
-use hashfold_client::{ClusterDirectory, write_private_file};
+use hashfold_client::ClusterDirectory;
 use hashfold_control::{CopySummary, DirectoryCopy};
 use hashfold_model::NodeIndex;
 use hashfold_store::RealDisk;
 use hashfold_transport::Tasks;
 use std::collections::BTreeSet;
-use std::os::unix::ffi::OsStringExt;
 use std::path::Path;
 use std::sync::Arc;
-
-/// Holds the path at which a local cluster last started.
-const ORIGIN_FILE: &str = "origin";
 
 /// `None` if `data_directory` has no usable control log. Fails while a node uses it.
 fn open_copy(data_directory: &Path) -> Result<Option<DirectoryCopy>> {
@@ -36,10 +31,6 @@ fn open_local_copies(directory: &ClusterDirectory) -> impl Iterator<Item = Resul
     };
     let nodes = directory.nodes.iter().filter(|node| has_store(directory, node.index));
     nodes.filter_map(move |node| open_node(node.index).transpose())
-}
-
-pub fn is_running(directory: &ClusterDirectory) -> bool {
-    directory.nodes.iter().any(|node| find_process(directory, node.index).is_some())
 }
 
 /// Two of `copies` with different cluster IDs.
@@ -88,7 +79,7 @@ pub async fn mark_data_directory(path: &Path, absent_nodes: BTreeSet<NodeIndex>)
 pub async fn mark_local_cluster(path: &Path, absent_nodes: BTreeSet<NodeIndex>) -> Result<()> {
     let directory = ClusterDirectory::open(path)?;
     let _lock = lock_directory(path)?;
-    ensure!(!is_running(&directory), "some nodes are running; first run `hashfold cluster down`");
+    ensure!(!directory.is_running(), "some nodes are running; first run `hashfold cluster down`");
     let mut copies = open_local_copies(&directory).collect::<Result<Vec<_>>>()?;
     let late_copies =
         Vec::from_iter(copies.extract_if(.., |copy| absent_nodes.contains(&copy.summary.index)));
@@ -105,28 +96,16 @@ pub async fn mark_local_cluster(path: &Path, absent_nodes: BTreeSet<NodeIndex>) 
     );
     copies.extend(late_copies);
     mark_copies(&copies, &absent_nodes).await?;
-    save_origin(path)?;
     eprintln!("Marked {} copies. `hashfold cluster up` starts the restored cluster.", copies.len());
     Ok(())
 }
 
-fn encode_origin(path: &Path) -> Result<Vec<u8>> {
-    Ok(path.canonicalize()?.into_os_string().into_vec())
-}
-
-fn save_origin(path: &Path) -> Result<()> {
-    Ok(write_private_file(&path.join(ORIGIN_FILE), &encode_origin(path)?)?)
-}
-
-/// Gives a stopped local cluster a new ID if it has another path, since the original may use the same
-/// ports, or if too few nodes have kept their ports to commit the moves of the others. Unless that
-/// loses nothing, it needs the operator's command.
+/// Gives a stopped local cluster a new ID if too few nodes have kept their ports to commit the moves of
+/// the others. Unless that loses nothing, it needs the operator's command.
 pub async fn separate_relocated_cluster(path: &Path, directory: &ClusterDirectory) -> Result<()> {
-    if is_running(directory) {
+    if directory.is_running() {
         return Ok(());
     }
-    let (origin, saved_origin) = (encode_origin(path)?, std::fs::read(path.join(ORIGIN_FILE)).ok());
-    let has_new_path = saved_origin.as_ref().is_some_and(|saved| *saved != origin);
     // A node reports its own error when it starts.
     let copies = Vec::from_iter(open_local_copies(directory).flatten());
     let addresses = BTreeSet::from_iter(
@@ -148,17 +127,17 @@ pub async fn separate_relocated_cluster(path: &Path, directory: &ClusterDirector
             copy.summary.cluster_id == cluster_id && copy.absent_nodes.is_none()
         };
         mark_copies(copies.iter().filter(is_unmarked), absent_nodes).await?;
-    } else if cannot_move || has_new_path && !copies.is_empty() {
+    } else if cannot_move {
         ensure!(
             is_majority(copies.len())
                 && find_unrelated_nodes(&copies).is_none()
                 && outdated_nodes.is_empty()
                 && has_all_members,
-            "the cluster in {} has a new path or new ports, and some data directories are missing or \
+            "the cluster in {} has new ports, and some data directories are missing or \
              out of date; to continue without their data, run `hashfold cluster restore`",
             path.display()
         );
-        eprintln!("The cluster has a new path or new ports, so it gets a new ID.");
+        eprintln!("The cluster has new ports, so it gets a new ID.");
         mark_copies(&copies, &BTreeSet::new()).await?;
     } else if has_all_members && !outdated_nodes.is_empty() {
         ensure!(
@@ -166,9 +145,6 @@ pub async fn separate_relocated_cluster(path: &Path, directory: &ClusterDirector
             "the data directories of nodes {outdated_nodes:?} are old copies, and the others are no \
              majority; to continue from the copies, run `hashfold cluster restore`"
         );
-    }
-    if saved_origin != Some(origin) {
-        save_origin(path)?;
     }
     Ok(())
 }

@@ -1,6 +1,5 @@
 //! `hashfold cluster status`.
 
-use super::process::find_process;
 use crate::ExitStatus;
 use crate::arguments::GlobalOptions;
 use crate::connection::connect;
@@ -108,7 +107,7 @@ async fn list_local_nodes(directory: &ClusterDirectory) -> Result<Vec<NodeRecord
     let queries = stream::iter(&directory.nodes).map(async |node| {
         let mut record = NodeRecord {
             index: node.index,
-            pid: find_process(directory, node.index),
+            pid: directory.find_process(node.index),
             endpoint: node.get_endpoint(),
             data_directory: Some(directory.get_data_directory(node.index)),
             ..NodeRecord::default()

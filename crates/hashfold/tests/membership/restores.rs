@@ -1,6 +1,7 @@
 //! `cluster restore`, and copies of data directories that start without it.
 
 use super::*;
+use std::collections::BTreeSet;
 use std::path::Path;
 
 fn mark_copy(cluster: &Cluster, data_directory: impl AsRef<Path>, options: &[&str]) {
@@ -203,6 +204,51 @@ fn a_copy_of_a_local_cluster_does_not_join_the_original_at_its_ports() {
     cluster.start_node(2, &[]);
     assert_eq!(find_member(&cluster, 2).unwrap()["incarnation"], 0);
     cluster.run_with_token(&later_token, &["usage"]).expect_status(0);
+}
+
+/// Copies the cluster's directory to `copy`. Earlier releases wrote no `origin` file.
+fn copy_local_cluster(cluster: &Cluster, has_origin: bool) {
+    cluster.kill_all_nodes();
+    copy_directory(&cluster.workspace.get_path("cluster"), &cluster.workspace.get_path("copy"));
+    if !has_origin {
+        std::fs::remove_file(cluster.workspace.get_path("copy/origin")).unwrap();
+    }
+    cluster.restart();
+}
+
+/// At a shared port, the copy would acknowledge the writes of the original's clients.
+#[test]
+fn a_copy_of_a_local_cluster_takes_no_port_of_a_stopped_original_node() {
+    let cases: [(bool, &[usize]); 4] =
+        [(true, &[2]), (true, &[0, 1, 2]), (false, &[2]), (false, &[1, 2])];
+    for (has_origin, stopped_nodes) in cases {
+        let cluster = Cluster::start(3);
+        copy_local_cluster(&cluster, has_origin);
+        cluster.kill_nodes(stopped_nodes);
+        let outputs =
+            ["up", "down"].map(|name| cluster.run_command(&["cluster", name, "--cluster", "copy"]));
+        let [original_ports, copy_ports] = ["cluster", "copy"].map(|name| {
+            let nodes = ClusterDirectory::open(&cluster.workspace.get_path(name)).unwrap().nodes;
+            BTreeSet::from_iter(nodes.iter().flat_map(|node| [node.peer_port, node.api_port]))
+        });
+        assert!(original_ports.is_disjoint(&copy_ports), "{has_origin}, {stopped_nodes:?}");
+        outputs.into_iter().for_each(|output| drop(output.expect_status(0)));
+    }
+}
+
+#[test]
+fn commands_on_a_stopped_copy_of_a_local_cluster_do_not_reach_the_original() {
+    for has_origin in [true, false] {
+        let cluster = Cluster::start(1);
+        let hashes = put_blobs(&cluster, 0, 0..1);
+        copy_local_cluster(&cluster, has_origin);
+        for name in ["down", "restore"] {
+            cluster.expect_success(&["cluster", name, "--cluster", "copy"]);
+            let output = cluster.run_command(&["delete", &hashes[0], "--cluster", "copy"]);
+            output.expect_invalid_input(&["hashfold cluster up"]);
+            assert_readable(&cluster, 0, &hashes);
+        }
+    }
 }
 
 #[test]
