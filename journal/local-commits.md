@@ -107,3 +107,17 @@ So a small write takes 0.04 to 0.19 s longer, for the syncs and the wait for rea
 
 Creating a staging directory tested the lock of every other one beside it, and each pending `compute=False` write has two. Creating 1,000
 took 25.6 s. A process now skips its own by name, which took 0.8 s (one run each).
+
+A second comparison, in milliseconds, of three alternating runs under a load average of about 90, again with a development build:
+
+| write | `c489607` | new |
+| --- | --- | --- |
+| `get` of 10 files over the earlier tree | 26, 47, 33 | 244, 233, 156 |
+| `get` of 5,000 new files | 446, 2,030, 687 | 15,475, 3,678, 2,723 |
+| `get` of 200 MiB | 1,127, 663, 255 | 779, 427, 315 |
+| A small region | 42, 85, 51 | 136, 157, 107 |
+| 2,000 chunks with `mode="r+"` | 3,625, 5,886, 5,812 | 5,895, 6,379, 7,668 |
+| 60 regions with `compute=False` | 2,069, 1,667, 1,438 | 17,446, 13,615, 10,357 |
+
+The 5,000 files took 261 and 369 ms in an earlier comparison, so `syncfs` probably waited for other programs here. A deferred region has
+three commits, and had none. A fifth of its profile was the parsing of array metadata for the check of encodings, which is now cached.

@@ -1,6 +1,7 @@
 """The staged store of a local directory."""
 
 import contextlib
+import functools
 import hashlib
 import json
 import os
@@ -9,8 +10,10 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
+import zarr
 from zarr.abc.store import Store
 from zarr.core.buffer import Buffer
+from zarr.errors import NodeTypeValidationError
 from zarr.storage import LocalStore, MemoryStore
 
 from hashfold import _native
@@ -26,18 +29,30 @@ from hashfold.arrays.output.deferred_writes import (
 from hashfold.arrays.output.staged_store import (
     METADATA_NAMES,
     StagedStore,
+    create_buffer,
+    format_encoding,
     is_metadata,
     is_under,
     list_prefixes,
     rank_key,
 )
 from hashfold.arrays.output.staging import lock_output, remove_staging_directory
-from hashfold.errors import HashfoldError
+from hashfold.errors import ConcurrentWriteError, HashfoldError
 
 
 def list_keys(directory: Path) -> set[str]:
     start = len(f"{directory}/")
     return {f"{parent}/{name}"[start:] for parent, _, names in os.walk(directory) for name in names}
+
+
+@functools.lru_cache(256)
+def parse_encoding(*documents: tuple[str, bytes]) -> str | None:
+    """`documents` are the names and contents of a node's metadata files."""
+    store = MemoryStore({name: create_buffer(contents) for name, contents in documents})
+    try:
+        return format_encoding(zarr.open_array(store, mode="r"))
+    except (FileNotFoundError, NodeTypeValidationError):
+        return None
 
 
 class StagedDirectory(StagedStore):
@@ -78,6 +93,25 @@ class StagedDirectory(StagedStore):
             self.target = self._open_target()
             self.check_encodings()
             yield
+
+    def _read_encoding(self, path: str) -> str | None:
+        documents = []
+        for name in ("zarr.json", ".zarray", ".zattrs"):
+            with contextlib.suppress(FileNotFoundError, NotADirectoryError):
+                documents.append((name, (self._root / path / name).read_bytes()))
+        return None if self._is_hidden(path) else parse_encoding(*documents)
+
+    def record_encodings(self) -> None:
+        self.encodings = {path: self._read_encoding(path) for path in self.encodings}
+
+    def check_encodings(self) -> None:
+        """Another writer may have replaced an array by one that decodes these chunks wrongly."""
+        for path, expected in self.encodings.items():
+            if expected is not None and self._read_encoding(path) != expected:
+                raise ConcurrentWriteError(
+                    f"another writer removed {self}/{path} or changed its encoding during this "
+                    "write; repeat the write"
+                )
 
     def _check_directory(self) -> None:
         has_template = (self._directory / "template").exists()

@@ -19,7 +19,6 @@ import zarr
 from zarr.abc.store import Store
 from zarr.core.buffer import Buffer, default_buffer_prototype
 from zarr.core.sync import sync
-from zarr.errors import NodeTypeValidationError
 from zarr.storage import LocalStore
 
 from hashfold.arrays.output.staging import INTERNAL_PREFIXES
@@ -218,24 +217,6 @@ class StagedStore(Store):
 
     def _list_updated_chunks(self) -> Set[str]:
         return self._read_hashes.keys() & (self._staged_keys | self._deleted_keys)
-
-    def _read_encoding(self, path: str) -> str | None:
-        if not self._is_hidden(path):
-            with contextlib.suppress(FileNotFoundError, NodeTypeValidationError):
-                return format_encoding(zarr.open_array(self.target, path=path, mode="r"))
-        return None
-
-    def record_encodings(self) -> None:
-        self.encodings = {path: self._read_encoding(path) for path in self.encodings}
-
-    def check_encodings(self) -> None:
-        """Another writer may have replaced an array by one that decodes these chunks wrongly."""
-        for path, expected in self.encodings.items():
-            if expected is not None and self._read_encoding(path) != expected:
-                raise ConcurrentWriteError(
-                    f"another writer removed {self}/{path} or changed its encoding during this "
-                    "write; repeat the write"
-                )
 
     def check_fixed_arrays(self) -> None:
         for path, array in self.fixed_arrays.items():
