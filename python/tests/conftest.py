@@ -14,7 +14,8 @@ def pytest_runtest_makereport(
     item: pytest.Item,
 ) -> Generator[None, pytest.TestReport, pytest.TestReport]:
     report = yield
-    if report.skipped and item.config.getoption("--fail-on-skip"):
+    is_skipped = report.skipped and not hasattr(report, "wasxfail")
+    if is_skipped and item.config.getoption("--fail-on-skip"):
         report.outcome, report.longrepr = "failed", f"the test was skipped: {report.longrepr}"
     return report
 

@@ -1,5 +1,6 @@
 """Functions whose values depend on 64-bit integers, or on floating-point status flags."""
 
+import sys
 import warnings
 from collections.abc import Callable
 from typing import Any
@@ -94,6 +95,39 @@ def insert_columns(values: Any) -> Any:
     frame["b"] = values.astype(int)
     frame.insert(1, "c", values > 1)
     return pd.concat([frame, frame]).sum().sum()
+
+
+def import_aliases(values: Any) -> Any:
+    from numpy import int32 as narrow
+    from numpy import intp as index
+    from numpy import uint32 as unsigned
+
+    return sum_item_sizes(*(values.astype(dtype) * 2 for dtype in (narrow, index, unsigned)))
+
+
+def match_type(values: Any) -> int:
+    match values.astype("int32")[0]:
+        case np.int32():  # type: ignore[misc]
+            return 1
+    return 0
+
+
+def measure_distances(values: Any) -> Any:
+    distances = np.zeros(len(values), np.int32)
+    scipy.ndimage.distance_transform_cdt(values > 1, distances=distances)
+    return distances.sum()
+
+
+def measure_peaks(values: Any) -> Any:
+    peaks = scipy.signal.find_peaks(values)[0]
+    prominences = scipy.signal.peak_prominences(values, peaks)
+    return scipy.signal.peak_widths(values, peaks, prominence_data=prominences)[0].sum()
+
+
+def measure_paths(values: Any) -> Any:
+    graph = values[1:10].reshape(3, 3) ** 2
+    predecessors = scipy.sparse.csgraph.shortest_path(graph, return_predecessors=True)[1]
+    return scipy.sparse.csgraph.construct_dist_matrix(graph, predecessors).sum()
 
 
 def sum_item_sizes(*values: Any) -> int:
@@ -273,6 +307,28 @@ FUNCTIONS: dict[str, Callable[[Any], Any]] = {
     "convolve2d": lambda x: scipy.signal.convolve2d(np.full((1, 3), 10**9), [[1] * 3]).max(),
     "ndimage": lambda x: scipy.ndimage.convolve1d(np.full(3, 1e9).astype(int), [1] * 3).max(),
     "groups": lambda x: pd.Series(np.arange(len(x)) * 10**6).groupby([x // 2, x > 1]).sum().max(),
+    "imported aliases": import_aliases,
+    "type from getattr": lambda x: sum(
+        x.astype(getattr(np, name)).itemsize for name in ("int32", "uint32", "intp")
+    ),
+    "type in a pattern": match_type,
+    "positional type name": lambda x: np.full(2, 3e9, "l")[0] + np.array(x * 1e10, "long").max(),
+    "maxsize": lambda x: min(sys.maxsize, 3e9),
+    "uint32 seeds": lambda x: np.random.RandomState(
+        np.random.SeedSequence(5).generate_state(2)
+    ).random(),
+    "int32 samples": lambda x: sum_item_sizes(
+        np.random.default_rng(0).integers(9, size=2, dtype="i4"),
+        np.random.randint(9, dtype=np.int32),
+    ),
+    "offset of an index array": lambda x: (
+        scipy.signal.find_peaks(x, prominence=0)[1]["right_bases"] + (2**31 - 9)
+    ).mean(),
+    "offset of an index": lambda x: next(map(np.argmax, [x])) + (2**31 - 1),
+    "collected counts": lambda x: (pd.DataFrame(x).apply(np.count_nonzero) ** 3)[0],
+    "int32 output array": measure_distances,
+    "returned peak bases": measure_peaks,
+    "returned predecessors": measure_paths,
 }
 FAILING_FUNCTIONS: dict[str, Callable[[Any], Any]] = {
     "signature": lambda x: np.divmod((x * 1e12).astype("i8"), 1, signature="ll->ll")[0].max(),

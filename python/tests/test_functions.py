@@ -365,6 +365,22 @@ def test_index_beyond_32_bits_fails(series: xr.DataArray, name: str) -> None:
 
 
 @needs_runtime
+def test_legacy_sample_beyond_32_bits_fails(series: xr.DataArray) -> None:
+    assert apply_to_series(lambda x: np.random.geometric(1), series) == 1
+    with pytest.raises(hashfold.StepFailedError, match="a sample exceeds"):
+        apply_to_series(lambda x: np.random.RandomState(0).geometric(1e-11), series)
+
+
+@needs_runtime
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the runtime's intp has 32 bits")
+def test_cast_to_the_type_of_a_nested_index_keeps_its_value(series: xr.DataArray) -> None:
+    def fill_indexes(values: Any) -> Any:
+        return np.full_like(scipy.signal.find_peaks(values, prominence=0)[1]["left_bases"], 3e9)[0]
+
+    assert apply_to_series(fill_indexes, series) == 3e9
+
+
+@needs_runtime
 def test_int32_input_wraps_as_in_numpy(series: xr.DataArray) -> None:
     counts = (series * 1000).astype("int32")
     assert apply_to_series(lambda x: np.where(x < 0, x**4, 1).sum(), counts) == COUNT

@@ -8,6 +8,7 @@ These functions run in the sandbox. Any edit changes users' hashes.
 import ast
 import builtins
 import functools
+import sys
 from types import CodeType
 from typing import Any
 
@@ -17,34 +18,49 @@ import xarray as xr
 
 from hashfold.functions.wrapping import wrap_attribute
 
-WIDE_TYPES: dict[Any, Any] = {np.intp: np.int64, np.uintp: np.uint64}
 # Names of types that have 64 bits on the client.
 WIDE_NAMES = dict.fromkeys(["intp", "long", "l", "n", "p"], "int64")
 WIDE_NAMES |= dict.fromkeys(["uintp", "ulong", "L", "N", "P"], "uint64")
-# The runtime's `np.int32` is its index type, whereas `np.intc` stays narrow and wraps.
-NARROW_TYPES: dict[Any, Any] = {np.intp: np.intc, np.uintp: np.uintc}
+# By name, the values in the runtime and on the client. The runtime's `np.int32` is its index type,
+# whereas `np.intc` stays narrow and wraps.
+PLATFORM_MEMBERS: dict[str, tuple[Any, Any]] = {
+    **dict.fromkeys(["intp", "long"], (np.intp, np.int64)),
+    **dict.fromkeys(["uintp", "ulong"], (np.uintp, np.uint64)),
+    "int32": (np.intp, np.intc),
+    "uint32": (np.uintp, np.uintc),
+    "maxsize": (sys.maxsize, 2**63 - 1),
+}
 ARRAY_TYPES = (np.ndarray, np.generic, pd.Series, pd.Index, xr.DataArray, xr.Variable)
 PRODUCT_NAMES = "multiply square power left_shift lcm matmul vecdot matvec vecmat"
 PRODUCT_UFUNCS = {getattr(np, name) for name in PRODUCT_NAMES.split()}
+SUM_UFUNCS = {np.add, np.subtract}
 NUMPY_UFUNCS = {item for item in vars(np).values() if isinstance(item, np.ufunc)}
-WIDENING_NAME, NARROWING_NAME = "__widen_indexes__", "__get_narrow_type__"
-CONVERTER_NAMES = dict.fromkeys(["intp", "uintp", "long", "ulong"], WIDENING_NAME)
-CONVERTER_NAMES |= dict.fromkeys(["int32", "uint32"], NARROWING_NAME)
+# No library adds so large an offset to an index, since no array of indexes has that length.
+MIN_WIDE_ADDEND = 2**30
+WIDENING_NAME, RESOLVER_NAME, GETATTR_NAME = "__widen_indexes__", "__resolve__", "__get_member__"
+# By function or method, the index of its positional parameter `dtype`.
+DTYPE_INDEXES = dict.fromkeys(["astype", "dtype", "iinfo", "to_numpy", "view"], 0)
+DTYPE_INDEXES |= dict.fromkeys(["array", "asarray", "asanyarray", "frombuffer", "fromiter"], 1)
+DTYPE_INDEXES |= dict.fromkeys(["empty", "ones", "zeros"], 1) | {"full": 2, "arange": 3}
 
 
-def get_narrow_type(value: Any) -> Any:
-    return NARROW_TYPES.get(value, value) if type(value) is type else value
+def resolve_member(name: str, value: Any) -> Any:
+    """The client's value of a module's member `name`, which is `value` in the runtime."""
+    runtime_value, client_value = PLATFORM_MEMBERS.get(name, (value, value))
+    return client_value if value is runtime_value else value
+
+
+def get_member(owner: Any, name: str, /, *default: Any) -> Any:
+    return resolve_member(name, getattr(owner, name, *default))
 
 
 def widen_indexes(value: Any) -> Any:
-    """`value` as on a 64-bit platform."""
+    """`value` as on a 64-bit platform. The unsigned type is a library's deliberate `uint32`."""
     if isinstance(value, ARRAY_TYPES):
         dtype = value.dtype
-        is_index = dtype.type in WIDE_TYPES and isinstance(dtype, np.dtype)
-        return value.astype(WIDE_TYPES[dtype.type]) if is_index else value
-    if isinstance(value, tuple):
-        return widen_tuple(value)
-    return WIDE_TYPES.get(value, value) if type(value) is type else value
+        is_index = dtype.type is np.intp and isinstance(dtype, np.dtype)
+        return value.astype(np.int64) if is_index else value
+    return widen_tuple(value) if isinstance(value, tuple) else value
 
 
 def widen_tuple(value: tuple[Any, ...]) -> Any:
@@ -57,33 +73,64 @@ def widen_tuple(value: tuple[Any, ...]) -> Any:
     return result
 
 
-class IndexWidener(ast.NodeTransformer):
-    """Passes the result of each call, and each name of C's `long`, to its converter."""
+def create_call(function_name: str, *arguments: ast.expr) -> ast.Call:
+    call = ast.Call(ast.Name(function_name, ast.Load()), list(arguments), [])
+    return ast.copy_location(call, arguments[-1])
 
-    def visit(self, node: ast.AST) -> ast.AST:
+
+class IndexWidener(ast.NodeTransformer):
+    """Passes the result of each call, and each of `PLATFORM_MEMBERS`, to its converter."""
+
+    def _convert_call(self, node: ast.Call) -> ast.expr:
+        method_name = getattr(node.func, "attr", "").removesuffix("_like")
+        dtypes = [keyword.value for keyword in node.keywords if keyword.arg == "dtype"]
+        if (index := DTYPE_INDEXES.get(method_name)) is not None:
+            dtypes += node.args[index : index + 1]
+        for dtype in dtypes:
+            if isinstance(dtype, ast.Constant) and isinstance(dtype.value, str):
+                dtype.value = WIDE_NAMES.get(dtype.value, dtype.value)
+        if not (isinstance(node.func, ast.Name) and node.func.id in vars(builtins)):
+            return create_call(WIDENING_NAME, node)
+        if node.func.id == "getattr":
+            node.func.id = GETATTR_NAME
+        return node
+
+    def _convert_import(self, node: ast.ImportFrom) -> list[ast.stmt]:
+        statements: list[ast.stmt] = [node]
+        for alias in node.names:
+            if alias.asname and alias.name in PLATFORM_MEMBERS:
+                variable = ast.copy_location(ast.Name(alias.asname, ast.Load()), node)
+                value = create_call(RESOLVER_NAME, ast.Constant(alias.name), variable)
+                assignment = ast.Assign([ast.Name(alias.asname, ast.Store())], value)
+                statements.append(ast.copy_location(assignment, node))
+        return statements
+
+    def _convert_pattern(self, node: ast.pattern) -> ast.pattern:
+        """The pattern of a `case` cannot contain a call."""
+        names = {"int32": "intc", "uint32": "uintc", "intp": "int64", "uintp": "uint64"}
+        for item in ast.walk(node):
+            if isinstance(item, ast.Attribute) and getattr(item.value, "id", "") in ("np", "numpy"):
+                item.attr = names.get(item.attr, item.attr)
+        return node
+
+    def visit(self, node: ast.AST) -> Any:
+        if isinstance(node, ast.pattern):
+            return self._convert_pattern(node)
         self.generic_visit(node)
         if isinstance(node, ast.Call):
-            dtypes = [keyword.value for keyword in node.keywords if keyword.arg == "dtype"]
-            if getattr(node.func, "attr", None) in ("astype", "dtype", "iinfo", "view"):
-                dtypes += node.args[:1]
-            for dtype in dtypes:
-                if isinstance(dtype, ast.Constant) and isinstance(dtype.value, str):
-                    dtype.value = WIDE_NAMES.get(dtype.value, dtype.value)
-            is_builtin = getattr(node.func, "id", None) in vars(builtins)
-            converter = None if is_builtin else WIDENING_NAME
-        elif isinstance(node, ast.Attribute | ast.Name) and isinstance(node.ctx, ast.Load):
-            converter = CONVERTER_NAMES.get(node.id if isinstance(node, ast.Name) else node.attr)
-        else:
-            return node
-        if converter is None:
-            return node
-        function = ast.copy_location(ast.Name(converter, ast.Load()), node)
-        return ast.copy_location(ast.Call(function, [node], []), node)
+            return self._convert_call(node)
+        if isinstance(node, ast.ImportFrom):
+            return self._convert_import(node)
+        if isinstance(node, ast.Attribute | ast.Name) and isinstance(node.ctx, ast.Load):
+            name = node.id if isinstance(node, ast.Name) else node.attr
+            if name in PLATFORM_MEMBERS:
+                return create_call(RESOLVER_NAME, ast.Constant(name), node)
+        return node
 
 
 def compile_function(source: str, file_name: str, mode: str) -> CodeType:
     tree: Any = IndexWidener().visit(ast.parse(source, file_name))
-    code: CodeType = compile(tree, file_name, mode)
+    code: CodeType = compile(ast.fix_missing_locations(tree), file_name, mode)
     return code
 
 
@@ -91,6 +138,10 @@ def widen_factor(value: Any) -> Any:
     """The unsigned type is no index in the libraries, but a `uint32` that must wrap."""
     is_index = isinstance(value, (np.ndarray, np.generic)) and value.dtype.type is np.intp
     return value.astype(np.int64) if is_index else value
+
+
+def is_wide_addend(value: Any) -> bool:
+    return type(value) is int and abs(value) >= MIN_WIDE_ADDEND
 
 
 @functools.cache
@@ -115,6 +166,9 @@ def wrap_call(original: Any) -> Any:
             # Compiled code negates its indexes in this way.
             if not (ufunc is np.multiply and type(arguments[0]) is int and arguments[0] == -1):
                 arguments = (*map(widen_factor, arguments[: ufunc.nin]), *arguments[ufunc.nin :])
+        elif ufunc in SUM_UFUNCS:
+            if any(map(is_wide_addend, arguments)):
+                arguments = (*map(widen_factor, arguments[:2]), *arguments[2:])
         elif ufunc not in NUMPY_UFUNCS and (indexes := list_long_operands(ufunc)):
             arguments = tuple(
                 narrow_operand(item) if index in indexes else item
@@ -135,6 +189,45 @@ def wrap_operator(name: str, _: Any) -> Any:
     return lambda scalar, /, *operands: getattr(np.int64(scalar), name)(*operands)
 
 
+def wrap_sum_operator(name: str, original: Any) -> Any:
+    wide = wrap_operator(name, original)
+    return lambda scalar, addend, /: (wide if is_wide_addend(addend) else original)(scalar, addend)
+
+
+def wrap_sampler(original: Any) -> Any:
+    """`RandomState` casts an unbounded sample to C's `long`, which saturates."""
+
+    def draw_samples(*arguments: Any, **options: Any) -> Any:
+        samples = original(*arguments, **options)
+        if np.any(samples == sys.maxsize):
+            raise OverflowError("a sample exceeds the runtime's 32-bit intp; use default_rng")
+        return samples
+
+    return draw_samples
+
+
+def wrap_inference(original: Any) -> Any:
+    """pandas infers `intc` for the indexes that it collects, as in `apply(np.argmax)`."""
+
+    def infer_array(objects: Any, *arguments: Any, **options: Any) -> Any:
+        result = original(objects, *arguments, **options)
+        has_indexes = result.dtype.type is np.intc and np.intp in map(type, objects)
+        return result.astype(np.int64) if has_indexes and type(result) is np.ndarray else result
+
+    return infer_array
+
+
+def wrap_integer_sampler(original: Any) -> Any:
+    """NumPy's samplers return the index type for `dtype=np.int32`."""
+
+    def draw_integers(*arguments: Any, **options: Any) -> Any:
+        samples = original(*arguments, **options)
+        is_narrow = np.dtype(options.get("dtype", int)).char == "i"
+        return samples.view(np.intc) if is_narrow else samples
+
+    return draw_integers
+
+
 def wrap_take(original: Any) -> Any:
     """Applies `mode` before `indices` are narrowed."""
 
@@ -150,11 +243,21 @@ def wrap_take(original: Any) -> Any:
 
 
 def install_promotions() -> None:
-    vars(builtins).update({WIDENING_NAME: widen_indexes, NARROWING_NAME: get_narrow_type})
+    vars(builtins).update(
+        {WIDENING_NAME: widen_indexes, RESOLVER_NAME: resolve_member, GETATTR_NAME: get_member}
+    )
     for name in ("__call__", "outer"):
         wrap_attribute(np.ufunc, name, wrap_call)
     for owner in (np, np.ndarray):
         wrap_attribute(owner, "dot", wrap_product)
     for name in ("__mul__", "__rmul__", "__pow__", "__rpow__", "__lshift__", "__rlshift__"):
         wrap_attribute(np.intp, name, functools.partial(wrap_operator, name))
+    for name in ("__add__", "__radd__", "__sub__", "__rsub__"):
+        wrap_attribute(np.intp, name, functools.partial(wrap_sum_operator, name))
+    for sampler in (np.random, np.random.RandomState):
+        for name in ("geometric", "negative_binomial"):
+            wrap_attribute(sampler, name, wrap_sampler)
+        wrap_attribute(sampler, "randint", wrap_integer_sampler)
+    wrap_attribute(np.random.Generator, "integers", wrap_integer_sampler)
+    wrap_attribute(sys.modules["pandas._libs.lib"], "maybe_convert_objects", wrap_inference)
     wrap_attribute(np.ndarray, "take", wrap_take)

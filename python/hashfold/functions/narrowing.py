@@ -35,6 +35,11 @@ PANDAS_PARAMETERS = {
         "maybe_indices_to_slice": ["indices"],
     },
 }
+# The same for SciPy's functions that take the indexes that another has returned.
+SCIPY_PARAMETERS = {
+    "scipy.signal._peak_finding": {"_peak_widths": ["left_bases", "right_bases"]},
+    "scipy.sparse.csgraph": {"construct_dist_matrix": ["predecessors"]},
+}
 
 
 def narrow_indexes(value: Any) -> Any:
@@ -59,6 +64,18 @@ class NarrowingFunction:
         return self._function(*values, **options)
 
 
+def view_as_long(value: Any) -> Any:
+    is_int = isinstance(value, np.ndarray) and value.dtype.type is np.intc
+    return value.view(np.intp) if is_int else value
+
+
+def wrap_distance_transform(original: Any) -> Any:
+    """SciPy requires that an `int32` output array has the C type `long`."""
+    return lambda *arguments, **options: original(
+        *map(view_as_long, arguments), **{name: view_as_long(options[name]) for name in options}
+    )
+
+
 def wrap_initialization(original: Any) -> Any:
     """scikit-learn is imported on demand. Its sampler allocates `dtype=int` for a `long` buffer."""
 
@@ -75,8 +92,13 @@ def wrap_initialization(original: Any) -> Any:
 def install_narrowing() -> None:
     names = vars(sys.modules["pandas._libs.groupby"])
     reductions = {name: ["labels"] for name in names if name.startswith("group_")}
-    for module_name, functions in (PANDAS_PARAMETERS | {"groupby": reductions}).items():
-        members = vars(sys.modules[f"pandas._libs.{module_name}"])
+    pandas_modules = PANDAS_PARAMETERS | {"groupby": reductions}
+    modules = {f"pandas._libs.{name}": item for name, item in pandas_modules.items()}
+    for module_name, functions in (modules | SCIPY_PARAMETERS).items():
+        members = vars(sys.modules[module_name])
         for name, parameter_names in functions.items():
             members[name] = NarrowingFunction(members[name], parameter_names)
+    for method in ("bf", "cdt", "edt"):
+        name = f"distance_transform_{method}"
+        wrap_attribute(sys.modules["scipy.ndimage"], name, wrap_distance_transform)
     wrap_attribute(_imp, "exec_builtin", wrap_initialization)
