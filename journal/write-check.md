@@ -47,6 +47,20 @@ runs each on a loaded machine.
 
 With the general comparison, the second row cost 2,895. Comparing only with the fill value, when nothing else changes, gains all of the difference.
 
+A conversion to another dtype is now first checked by its extremes. Encoding is monotonic, so it suffices that the minimum and maximum
+lie between two samples that pass the check in memory, with no marker between them. Only if they do not, each value is compared.
+For 2 million values, the prices of the whole write, with that of its check in parentheses, are:
+
+| conversion | `c489607` | comparing each value | extremes first |
+| --- | --- | --- | --- |
+| `float32` to packed `int16` | 711 (263) | 1,198 (750) | 572 (124) |
+| `float32` to `int16` | 548 (181) | 932 (565) | 491 (124) |
+| `float64` to `float32` | 145 (0) | 557 (412) | 269 (124) |
+| The same with `_FillValue=1e20` | 201 (0) | 698 (497) | 325 (124) |
+| `float32` with `_FillValue=1e20` | 208 (0) | 306 (98) | Not used, since it would cost more |
+
+The last three remain above the release, which checked nothing there. Removing that pass needs an assertion in the step that encodes.
+
 ## Tests
 
 `python/tests/test_write_check.py` and `test_output_encodings.py`.

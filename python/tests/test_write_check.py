@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 import xarray as xr
 from hashfold.arrays import series
-from hashfold.arrays.output import zarr_output
+from hashfold.arrays.output import round_trip, zarr_output
 from numpy import inf, nan
 from test_output_encodings import ENGINES, assign_units, load_output, open_values, write_output
 
@@ -31,6 +31,8 @@ ENCODINGS = [
     (SINGLE_PACKING, [273.1495, 300.0005], 320),
     ({"dtype": "f4"}, [0.1, -inf], 1e39),
     ({"_FillValue": 0.0}, [nan, 1], 0),
+    ({"dtype": "f4", "_FillValue": -9999}, [nan, 1e5], -9999.0001),
+    (PACKING | {"scale_factor": -0.01}, [99.97, -327.6], 99.986),
 ]
 TIMES = xr.date_range("2000-01-01", periods=2, unit="ns").values
 HOUR = np.timedelta64(1, "h")
@@ -301,3 +303,114 @@ def test_output_keeps_the_references_to_decoded_coordinates(
         assert (
             load_output(directory, engine, decode_cf=False).tas.attrs.items() >= attributes.items()
         )
+
+
+@pytest.mark.parametrize("engine", ENGINES)
+def test_stored_boolean_refuses_other_numbers(
+    result: xr.Dataset, tmp_path: Path, engine: str
+) -> None:
+    write_output(result.assign(mask=("x", [True, False])), tmp_path, engine)
+    for dtype in ("i1", "f8"):
+        data = result.assign(mask=("x", np.array([0, 2], dtype)))
+        with expect_refusal(match="cannot represent the value 2"):
+            write_output(data, tmp_path, engine, mode="a")
+        write_output(data.assign(mask=data.mask // 2), tmp_path, engine, mode="a")
+        assert load_output(tmp_path, engine).mask.values.tolist() == [False, True]
+
+
+@pytest.mark.parametrize("engine", ["netcdf4", "scipy"])
+@pytest.mark.parametrize("is_chunked", [False, True])
+def test_shorter_text_replaces_stored_characters(
+    result: xr.Dataset, tmp_path: Path, engine: str, is_chunked: bool
+) -> None:
+    for names in ([b"abc", b"def"], [b"g", b"h"], [b"ij", b"k"]):
+        variable = xr.Variable("x", names)
+        data = result.assign(name=variable.chunk(1) if is_chunked else variable)
+        write_output(data, tmp_path, engine, mode="w" if names[0] == b"abc" else "a")
+        assert load_output(tmp_path, engine)["name"].values.tolist() == names
+
+
+def test_complex_number_is_rounded_but_does_not_overflow(
+    result: xr.Dataset, tmp_path: Path
+) -> None:
+    options = {"mode": "w", "encoding": {"wave": {"dtype": "c8"}}}
+    write_output(result.assign(wave=("x", [0.1j, nan])), tmp_path, "zarr", **options)
+    with expect_refusal(match=r"value 1e\+300"):
+        write_output(result.assign(wave=("x", [1e300j, 1])), tmp_path, "zarr", **options)
+    np.testing.assert_allclose(load_output(tmp_path, "zarr").wave, [0.1j, nan])
+
+
+@pytest.mark.parametrize("engine", ["zarr", "netcdf4"])
+@pytest.mark.parametrize(
+    ("encoding", "valid_range"), [({}, [0.0, 100]), (PACKING, [0, 10000]), (PACKING, [0.0, 100])]
+)
+def test_value_outside_the_stored_valid_range_is_refused(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, engine: str, encoding: Any, valid_range: Any
+) -> None:
+    monkeypatch.setattr(zarr_output, "MIN_STREAMED_BYTES", 0)
+    stored = xr.Dataset({"tas": ("x", [1.0, 2.0], {"valid_range": valid_range}, encoding)})
+    write_output(stored, tmp_path, engine)
+    with expect_refusal(match="valid_range.* cannot represent the value 101"):
+        write_output(open_values(tmp_path, [nan, 101]), tmp_path, engine, mode="a")
+    write_output(open_values(tmp_path, [nan, 100]), tmp_path, engine, mode="a")
+    np.testing.assert_array_equal(hashfold.open_dataset(tmp_path / "output").tas.values, [nan, 100])
+
+
+@pytest.mark.parametrize(
+    "encoding", [PACKING, SINGLE_PACKING, {"dtype": "f4"}, {"dtype": "f4", "_FillValue": -9999}]
+)
+def test_extremes_suffice_to_check_a_streamed_conversion(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, encoding: Any
+) -> None:
+    """Decoding each value on the cluster takes up to six times the fuel."""
+    decode_values, decoded_types = round_trip.NumberFormat.decode_values, set()
+
+    def record_type(number_format: round_trip.NumberFormat, raw: Any) -> Any:
+        decoded_types.add(type(raw))
+        return decode_values(number_format, raw)
+
+    monkeypatch.setattr(zarr_output, "MIN_STREAMED_BYTES", 0)
+    monkeypatch.setattr(round_trip.NumberFormat, "decode_values", record_type)
+    values = [275.5, nan, 300]
+    write_output(open_values(tmp_path, values), tmp_path, "zarr", encoding={"tas": encoding})
+    assert decoded_types == {np.ndarray}
+    np.testing.assert_allclose(load_output(tmp_path, "zarr").tas, values, rtol=3e-6)
+
+
+@pytest.mark.parametrize("engine", ["zarr", "netcdf4"])
+@pytest.mark.parametrize(
+    ("dims", "stored", "equal", "other"),
+    [
+        ((), 20200103.0, 20200103.0, 20200104.0),
+        ((), 20200101.5, 20200101.5 + 1e-7, 20200115.5),
+        ("x", [1e9 + 1, 1e9 + 2], [1e9 + 1, 1e9 + 2], [1e9 + 2, 1e9 + 1]),
+        ((), 5000000.2, 5000000.0, 5000003.0),
+    ],
+)
+def test_large_labels_differ_by_their_last_digits(
+    result: xr.Dataset, tmp_path: Path, engine: str, dims: Any, stored: Any, equal: Any, other: Any
+) -> None:
+    write_output(result.assign_coords(label=(dims, stored)), tmp_path, engine)
+    data = result.rename(result="tas")
+    with expect_refusal(match="'label' differs"):
+        write_output(data.assign_coords(label=(dims, other)), tmp_path, engine, mode="a")
+    write_output(data.assign_coords(label=(dims, equal)), tmp_path, engine, mode="a")
+
+
+@pytest.mark.parametrize("engine", ENGINES)
+def test_shared_grid_mapping_keeps_its_parameters(
+    result: xr.Dataset, tmp_path: Path, engine: str
+) -> None:
+    def write_variable(name: str, mode: str, **changes: Any) -> None:
+        attributes = {"grid_mapping_name": "mercator", "standard_parallel": [10.1], "crs_wkt": name}
+        variable = result.result.assign_attrs(grid_mapping="crs")
+        data = xr.Dataset({name: variable, "crs": ((), 0, attributes | changes)})
+        write_output(data, tmp_path, engine, mode=mode)
+
+    write_variable("tas", "w")
+    with expect_refusal(match="grid mapping 'crs'"):
+        write_variable("pr", "a", standard_parallel=20.0)
+    with expect_refusal(match="grid mapping 'crs'"):
+        write_variable("pr", "a", grid_mapping_name="polar_stereographic")
+    write_variable("pr", "a")
+    assert np.ravel(load_output(tmp_path, engine).crs.standard_parallel).tolist() == [10.1]

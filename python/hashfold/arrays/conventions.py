@@ -179,7 +179,10 @@ def decode_values(
     values = stored.astype(dtype)
     for is_missing in masking.list_conditions(stored):
         values = np.where(is_missing, np.nan, values)
-    values = unpack_values(values, attributes)
+    return mask_unpacked_values(unpack_values(values, attributes), masking, attributes)
+
+
+def mask_unpacked_values(values: Any, masking: Masking, attributes: Mapping[Any, Any]) -> Any:
     # Packing may have rounded a value at a limit to half a step beyond it.
     tolerance = get_scale(attributes) / 2
     for compare, limit in masking.unpacked_bounds:

@@ -54,6 +54,16 @@ def adopt_stored_encoding(new: xr.Variable, stored: xr.Variable) -> xr.Variable:
     return new
 
 
+def pad_characters(encoded: xr.Variable, stored: xr.Variable) -> xr.Variable:
+    """To the length of the stored strings, over which a single character would be broadcast."""
+    if stored.ndim != encoded.ndim or (count := stored.shape[-1] - encoded.shape[-1]) <= 0:
+        return encoded
+    padding = np.zeros((*encoded.shape[:-1], count), encoded.dtype)
+    data = np.concatenate([encoded.data, padding], axis=-1)
+    padded = xr.Variable(stored.dims, data, encoded.attrs, encoded.encoding)
+    return padded if padded.chunks is None else padded.chunk({stored.dims[-1]: -1})
+
+
 def create_time_coder(dtype: np.dtype[Any]) -> xr.coders.CFDatetimeCoder:
     """It decodes times to `dtype`, if that is a type of times or objects."""
     unit: Any = np.datetime_data(dtype)[0] if dtype.kind == "M" else "ns"

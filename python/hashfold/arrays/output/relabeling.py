@@ -9,6 +9,7 @@ from typing import Any
 import cftime
 import numpy as np
 import xarray as xr
+from numpy.typing import NDArray
 
 from hashfold.arrays.combining import differs_by_rounding, find_calendar, normalize_attribute
 from hashfold.arrays.conventions import PACKING_ATTRIBUTES
@@ -19,6 +20,8 @@ from hashfold.errors import InvalidInputError
 
 # Of labels that may have passed through `float32`.
 LABEL_TOLERANCE = 1e-6
+# Absolute. Large labels, such as IDs and the date 20200131.5, differ in their last digits.
+MAX_DOUBLE_LABEL_ERROR = 0.01
 
 
 def describe_time_encoding(attributes: Mapping[Any, Any]) -> Any:
@@ -38,6 +41,22 @@ def has_same_units(stored: Mapping[Any, Any], new: Mapping[Any, Any]) -> bool:
     return not all(units) or normalize_attribute(units[0]) == normalize_attribute(units[1])
 
 
+def is_rounded_to_single(exact: NDArray[Any], rounded: NDArray[Any]) -> bool:
+    """Whole numbers do not count, since their rounding gives another valid label."""
+    has_fractions = bool((np.modf(exact)[0] ** 2 > 0).any())
+    return has_fractions and np.array_equal(exact.astype(np.float32), rounded, equal_nan=True)
+
+
+def has_same_projection(stored: Mapping[Any, Any], new: Mapping[Any, Any]) -> bool:
+    """Compares the attributes of grid mappings. Free text varies with the program that wrote it."""
+    pairs = {key: (np.ravel(stored[key]), np.ravel(new[key])) for key in stored.keys() & new.keys()}
+    return np.array_equal(*pairs.get("grid_mapping_name", ("", ""))) and all(
+        first.shape == second.shape and np.allclose(first, second, LABEL_TOLERANCE, equal_nan=True)
+        for first, second in pairs.values()
+        if first.dtype.kind in "iuf" and second.dtype.kind in "iuf"
+    )
+
+
 def are_labels_close(stored: xr.Variable, new: xr.Variable, is_index: bool) -> bool:
     if stored.shape != new.shape or not stored.dtype.kind == new.dtype.kind == "f":
         return bool(stored.equals(new))
@@ -46,8 +65,14 @@ def are_labels_close(stored: xr.Variable, new: xr.Variable, is_index: bool) -> b
     # The magnitude of a time depends on its reference date.
     if " since " in str(stored.attrs.get("units")):
         tolerance *= LABEL_TOLERANCE
+    step_tolerance = 0
     if is_index and values.size > 1 and np.isfinite(step := np.abs(np.diff(values)).min()):
-        tolerance = min(tolerance + step / 100, step / 4)
+        step_tolerance = step / 100
+        tolerance = min(tolerance + step_tolerance, step / 4)
+    if stored.dtype.itemsize == new.dtype.itemsize == 8 and not (
+        is_rounded_to_single(values, new.values) or is_rounded_to_single(new.values, values)
+    ):
+        tolerance = min(tolerance, MAX_DOUBLE_LABEL_ERROR + step_tolerance)
     return np.allclose(values, new.values, rtol=0, atol=tolerance, equal_nan=True)
 
 
@@ -164,6 +189,26 @@ class LabelCheck:
                 f"but {second} in the new data; {'decode' if is_time else 'convert'} it first"
             )
 
+    def _check_grid_mapping(self, name: Hashable, new: xr.Variable) -> None:
+        def list_users(variables: Mapping[Hashable, xr.Variable]) -> set[Hashable]:
+            return {
+                key
+                for key, item in variables.items()
+                if item.attrs.get("grid_mapping", item.encoding.get("grid_mapping")) == name
+            }
+
+        stored = self.group.variables
+        # A Zarr array keeps its attributes, and a NetCDF variable gets the new ones.
+        if not has_same_projection(stored[name].attrs, new.attrs) and (
+            list_users(self.variables)
+            if self.group.is_zarr
+            else list_users(stored) - self.variables.keys()
+        ):
+            raise InvalidInputError(
+                f"grid mapping {name!r} has other parameters in the output than in the new data; "
+                "reproject the new data, rename its grid mapping, or write to another group"
+            )
+
     def check_labels(self) -> None:
         label_names = set[Hashable](self.omitted_indexes).union(
             *(list_label_names(item, self.group) for item in self.group.variables.values())
@@ -174,3 +219,4 @@ class LabelCheck:
         for name, new in self.variables.items():
             if name in self.group.variables:
                 self._check_units(name, new)
+                self._check_grid_mapping(name, new)

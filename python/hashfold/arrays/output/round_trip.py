@@ -1,8 +1,9 @@
 """Checks that encoded values decode, by the attributes in the output, to the given values."""
 
+import itertools
 import warnings
 from collections.abc import Hashable, Iterator, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any, NoReturn
 
 import numpy as np
@@ -17,9 +18,12 @@ from hashfold.arrays.combining import MAX_TIME_ROUNDING
 from hashfold.arrays.conventions import (
     MARKER_ATTRIBUTES,
     PACKING_ATTRIBUTES,
+    RANGE_ATTRIBUTES,
     convert_to_stored,
+    describe_masking,
     find_value_dtype,
     list_numbers,
+    mask_unpacked_values,
     normalize_attributes,
 )
 from hashfold.arrays.output.computing import compute_on_cluster
@@ -36,6 +40,8 @@ SLICE_ELEMENTS = 1 << 16
 MAX_LAZY_INTEGER = 2.0**53
 # Packing takes two floating-point operations, and so does unpacking.
 PACKING_ROUNDING_COUNT = 4
+# Relative. It exceeds those roundings in `float32`.
+RANGE_MARGIN = 1e-6
 
 
 @dataclass(frozen=True)
@@ -59,6 +65,9 @@ class NumberFormat:
         }
         scales, offsets = (list_numbers(attributes, key) for key in ("scale_factor", "add_offset"))
         scale, offset = float((scales or [1])[0]), float((offsets or [0])[0])
+        # NetCDF has no booleans, so xarray marks its bytes.
+        if str(attributes.get("dtype")) == "bool":
+            value_dtype = np.dtype(bool)
         return cls(value_dtype, tuple(sorted(markers)), scale, offset, bool(scales or offsets))
 
     def decode_values(self, raw: Any) -> Any:
@@ -67,6 +76,20 @@ class NumberFormat:
         for marker in self.markers:
             values = np.where(values == marker, np.nan, values)
         return values * self.scale + self.offset if self.is_packed else values
+
+    def find_unmarked_range(self) -> NDArray[np.float64]:
+        """The decoded bounds of the widest range without a marker, less a margin for rounding."""
+        low, high = get_limits(self.dtype)
+        cuts = [low, *(marker for marker in self.markers if low < marker < high), high]
+        # Rounding would make the widths on both sides of a float's marker equal.
+        bounds = max(itertools.pairwise(cuts), key=lambda pair: int(pair[1]) - int(pair[0]))
+        margins = (1 + RANGE_MARGIN * np.abs(bounds)) * [1, -1]
+        return np.sort((bounds + margins) * self.scale + self.offset)
+
+
+def get_limits(dtype: np.dtype[Any]) -> tuple[float, float]:
+    limits = np.finfo(dtype) if dtype.kind == "f" else np.iinfo(dtype)
+    return float(limits.min), float(limits.max)
 
 
 def find_assertion_failure(condition: xr.Variable) -> StepFailedError | None:
@@ -139,10 +162,26 @@ class RoundTrip:
         absolute = absolute * abs(target.scale) + relative * abs(target.offset)
         return absolute + relative * np.abs(expected) if relative else absolute
 
+    def _adds_valid_range(self) -> bool:
+        """Whether the output has a valid range that the given variable does not declare."""
+        return any(
+            list_numbers(self.stored_attributes, key) != list_numbers(self.given_attributes, key)
+            for key in self.stored_attributes.keys() & RANGE_ATTRIBUTES
+        )
+
+    def _mask_invalid_values(self, values: Any, raw: Any, target: NumberFormat) -> Any:
+        """`values` are the decoded `raw`."""
+        normalize_attributes(attributes := dict(self.stored_attributes))
+        masking = describe_masking(raw.dtype, attributes)
+        for compare, limit in masking.stored_bounds:
+            values = np.where(compare(raw.astype(target.dtype), limit), np.nan, values)
+        return mask_unpacked_values(values, masking, attributes)
+
     def _find_changed_numbers(self, given: Any, encoded: Any) -> Any:
         """The arguments and the result are NumPy arrays, or lazy ones."""
         source, target = self._get_formats(given.dtype)
-        is_plain = not (source.markers or source.is_packed or target.is_packed)
+        has_range = self._adds_valid_range()
+        is_plain = not (source.markers or source.is_packed or target.is_packed or has_range)
         # This equals the general comparison, for a fraction of its fuel.
         if (
             is_plain
@@ -152,6 +191,8 @@ class RoundTrip:
             return given == target.markers[0]
         raw = encoded.astype(self.stored_dtype.newbyteorder("="), copy=False)
         expected, actual = source.decode_values(given), target.decode_values(raw)
+        if has_range:
+            actual = self._mask_invalid_values(actual, raw, target)
         is_kept = actual == expected
         if (tolerance := self._compute_tolerance(expected, source, target)) is not None:
             is_kept = is_kept | (np.isfinite(expected) & (np.abs(actual - expected) <= tolerance))
@@ -163,7 +204,7 @@ class RoundTrip:
         return ~(is_kept | (np.isnan(expected) & np.isnan(actual) & is_storable))
 
     def _raise_error(self, value: Any, detail: str) -> NoReturn:
-        keys = VALUE_KEYS[1:]
+        keys = (*VALUE_KEYS, *RANGE_ATTRIBUTES)
         attributes = [f"{k}={v}" for k, v in self.stored_attributes.items() if k in keys]
         if " since " in (units := str(self.stored_attributes.get("units"))):
             attributes.append(f"as {'' if self.stored_dtype.kind == 'f' else 'whole '}{units},")
@@ -261,12 +302,49 @@ class RoundTrip:
                 for values, encoded_values in iterate_slices(*arrays):
                     if (is_changed := self._find_changed_numbers(values, encoded_values)).any():
                         self._raise_number_error(values[is_changed][0], values.dtype)
+            elif arrays[0].dtype.kind == "c" == self.stored_dtype.kind:
+                part_check = replace(self, stored_dtype=np.finfo(self.stored_dtype).dtype)
+                for get_part in (np.real, np.imag):
+                    part_check.check_block(*map(get_part, arrays))
             elif arrays[0].size > 0:
                 with warnings.catch_warnings(action="ignore"):
                     self._check_objects(*arrays)
         return encoded
 
+    def _is_in_safe_range(self, given: xr.Variable) -> bool:
+        """Whether the extremes of `given` prove it representable, for a fraction of the fuel.
+
+        Encoding is monotonic. So if it keeps two values, and may round, it keeps all between them
+        but the markers.
+        """
+        source, target = self._get_formats(given.dtype)
+        kinds = {source.dtype.kind, target.dtype.kind}
+        is_dense = kinds <= {*"iu"} or self._compute_tolerance(0.0, source, target) is not None
+        if not is_dense or kinds - {*"iuf"} or source.is_packed or source.dtype != given.dtype:
+            return False
+        with np.errstate(all="ignore"), warnings.catch_warnings(action="ignore"):
+            bounds = np.clip(target.find_unmarked_range(), *get_limits(given.dtype))
+            # A step fails on a larger integer.
+            if kinds != {"f"}:
+                limit = (MAX_LAZY_INTEGER - 1) * min(abs(target.scale), 1) / 2
+                bounds = np.clip(bounds, target.offset - limit, target.offset + limit)
+            samples = np.append(bounds, np.nan if given.dtype.kind == "f" else bounds[0])
+            samples = samples.astype(given.dtype)
+            variable = xr.Variable("sample", samples, given.attrs, given.encoding)
+            raw = xr.conventions.encode_cf_variable(variable).to_numpy()
+            *changes_bounds, changes_nan = self._find_changed_numbers(samples, raw)
+        ranges = [(source, samples[:2]), (target, np.sort(raw[:2].astype(target.dtype)))]
+        if any(changes_bounds) or any(
+            low <= marker <= high for item, (low, high) in ranges for marker in item.markers
+        ):
+            return False
+        minimum, maximum = given.min(skipna=not changes_nan), given.max(skipna=not changes_nan)
+        return find_assertion_failure((minimum >= samples[0]) & (maximum <= samples[1])) is None
+
     def _check_on_cluster(self, given: xr.Variable, encoded: xr.Variable) -> None:
+        # With equal types, the comparison of each value takes less fuel than the extremes.
+        if given.dtype != self.stored_dtype and self._is_in_safe_range(given):
+            return
         is_changed = xr.Variable(given.dims, self._find_changed_numbers(given.data, encoded.data))
         if (failure := find_assertion_failure(~is_changed.any())) is None:
             return
@@ -287,7 +365,7 @@ class RoundTrip:
     def _is_lossless(self, given: xr.Variable, encoded: xr.Variable) -> bool:
         """Whether the types alone show that no value changes."""
         if given.dtype.kind == "c" == self.stored_dtype.kind:
-            return True
+            return np.can_cast(given.dtype, self.stored_dtype)
         if not (isinstance(given.dtype, np.dtype) and self._has_numbers(given)):
             return False
         source, target = self._get_formats(given.dtype)
@@ -299,6 +377,7 @@ class RoundTrip:
                 np.can_cast(source.dtype, dtype, "equiv" if is_wide else "safe") for dtype in dtypes
             )
             and source.markers == target.markers
+            and not self._adds_valid_range()
             and (source.scale, source.offset) == (target.scale, target.offset)
             and NumberFormat.from_attributes(self.stored_dtype, encoded.attrs) == target
         )

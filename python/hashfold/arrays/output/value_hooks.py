@@ -138,6 +138,8 @@ def encode_variables(original: Original, store: Any, variables: Variables, attri
         requested = context.requested_encodings.get(name, {})
         check = RoundTrip(name, given.attrs, dtype, final_attributes[name], requested)
         encoded[name] = check.check_variable(given, encoded[name])
+        if name in context.stored and encoded[name].ndim > given.ndim:
+            encoded[name] = encodings.pad_characters(encoded[name], context.stored[name])
     return encoded, attributes
 
 
