@@ -14,3 +14,5 @@ In the runtime, one C type is both `np.int32` and `np.intp`. Comparing 185 new e
 
 A float that is cast to the index type still saturates. Checking that cast would also fail the libraries' deliberate casts of NaN,
 so this needs a wasm64 runtime. The cases are in `python/tests/numeric_cases.py`.
+
+The fixes raise the price of `x.max()` from 30 to 32 credits, and that of 200 calls of `linregress` from 825 to 838.
