@@ -215,6 +215,21 @@ impl Jobs {
         self.retention.check_tombstones(tenant, &hashes).await.map(|()| hashes)
     }
 
+    /// An object may have been removed and stored again during the submission, or before this node
+    /// caught up. With an earlier `removal_epoch`, its tombstone would keep the job's packs from restoring it.
+    fn update_removal_epoch(&self, job: JobId, spec: &mut JobSpec, removal_epoch: u64) {
+        let mut settings = JobSettings::from_spec(job, spec);
+        settings.options.removal_epoch = removal_epoch;
+        let options = settings.encode(spec.decode_options().0.unwrap_or_default()).into();
+        let updated_spec = JobSpec { options, ..spec.clone() };
+        if let Some((prepared_spec, _)) = self.prepared.lock().get_mut(&job)
+            && prepared_spec == spec
+        {
+            *prepared_spec = updated_spec.clone();
+        }
+        *spec = updated_spec;
+    }
+
     async fn commit_start(
         &self,
         (job, parent): (JobId, Option<JobId>),
@@ -232,8 +247,16 @@ impl Jobs {
         self.prepared.lock().insert(job, (spec.clone(), prepared));
         let coverage = hashes.is_empty().then_some(Coverage::Empty);
         let command = Command::Start { job, spec, coordinator: self.index, coverage };
+        let update_commands = |commands: &mut [Command], removal_epoch| {
+            if let [Command::Start { spec, .. }] = commands {
+                self.update_removal_epoch(job, spec, removal_epoch);
+            }
+        };
         let result = loop {
-            match self.retention.propose_root(guard, &hashes, parent, vec![command.clone()]).await {
+            let commands = vec![command.clone()];
+            let proposal =
+                self.retention.propose_root(guard, &hashes, parent, commands, update_commands);
+            match proposal.await {
                 // An earlier job or attempt had the same description, and has just given it up.
                 Err(JobError::UnknownObjects(removed))
                     if removed == description_hash.as_slice() =>

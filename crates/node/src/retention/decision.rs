@@ -27,6 +27,8 @@ pub(super) struct Candidate {
 pub(super) struct GrantSummary {
     pub is_tree: bool,
     pub is_input: bool,
+    pub is_upload: bool,
+    /// Also true if the grant replaces a lost one that may have been an upload's.
     pub may_be_upload: bool,
     /// The grant has every acknowledged epoch.
     pub is_complete: bool,
@@ -80,7 +82,8 @@ pub(super) fn decide_removal(
         (Deletion { .. }, Absent(_)) => Fence,
 
         _ if is_listed_as_upload == Some(true) => Keep,
-        (_, Readable(grant)) if grant.may_be_upload => Keep,
+        (_, Readable(grant)) if grant.is_upload => Keep,
+        (_, Readable(grant)) if grant.may_be_upload && is_listed_as_upload.is_none() => Keep,
 
         (Release { .. }, Readable(grant)) if grant.is_complete => Remove,
         (Release { .. }, Readable(_)) => {
@@ -134,7 +137,10 @@ mod tests {
     #[test]
     fn only_a_deletion_removes_an_upload() {
         let result = GrantSummary { is_complete: true, ..GrantSummary::default() };
-        let upload = GrantSummary { may_be_upload: true, ..result };
+        let restored = GrantSummary { may_be_upload: true, ..result };
+        let upload = GrantSummary { is_upload: true, ..restored };
+        assert_eq!(list_decisions(Readable(restored), 0, None), [Remove, Keep, Keep, Keep]);
+        assert_eq!(list_decisions(Readable(restored), 0, Some(false)), [Remove; 4]);
         assert_eq!(list_decisions(Readable(result), 0, None), [Remove; 4]);
         assert_eq!(list_decisions(Readable(result), 0, Some(true)), [Remove, Keep, Keep, Keep]);
         assert_eq!(list_decisions(Readable(upload), 0, Some(false)), [Remove, Keep, Keep, Keep]);

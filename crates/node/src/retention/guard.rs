@@ -177,12 +177,14 @@ impl Retention {
     /// `guard` was created. Then it fails with `UnknownObjects`. The inner result is the log's.
     ///
     /// An evaluation needs its `parent` too, or it would store again what that job's release removed.
+    /// Before each attempt, `update_commands` gets the last epoch whose removal has left all `hashes` granted.
     pub(crate) async fn propose_root(
         &self,
         mut guard: RemovalGuard,
         hashes: &[Hash],
         parent: Option<JobId>,
         mut commands: Vec<Command>,
+        update_commands: impl Fn(&mut [Command], u64),
     ) -> Result<Result<Applied, ControlError>, JobError> {
         for _ in 0..MAX_ATTEMPT_COUNT {
             let RemovalCheck { announced_hashes, next_guard, begun_epoch } =
@@ -197,6 +199,7 @@ impl Retention {
                     return Err(create_unavailable_error(message));
                 }
             }
+            update_commands(&mut commands, guard.epoch);
             match self.propose_in_epoch(guard.tenant, begun_epoch, &commands).await {
                 Err(error) if is_stale_epoch(&error) => {
                     self.drop_applied_publications(&mut commands)?
@@ -250,7 +253,7 @@ impl Retention {
         let mut hashes = reached.hashes;
         hashes.extend(blobs.iter().map(|blob| blob.hash).chain(list_attachments(&commands)));
         self.check_tombstones(tenant, &hashes).await?;
-        self.propose_root(guard, &hashes, None, commands).await
+        self.propose_root(guard, &hashes, None, commands, |_, _| {}).await
     }
 
     /// Keeps a retry short, so that frequent removals cannot starve a job with many outputs.

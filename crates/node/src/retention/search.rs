@@ -157,6 +157,7 @@ impl<'a> RootSearch<'a> {
         GrantSummary {
             is_tree: object.get_location().handle.kind == Kind::Tree,
             is_input: object.state == GrantState::Input,
+            is_upload: object.state == GrantState::Uploaded,
             may_be_upload: object.may_be_upload(was_record_lost),
             is_complete: object.is_complete,
             sending_epoch: object.get_grant().get_sending_epoch(),
@@ -172,9 +173,7 @@ impl<'a> RootSearch<'a> {
         if let Purpose::Deletion { .. } = self.purpose {
             return Ok(CoveredObjects::new());
         }
-        let (storage, mut hashes) = (&self.retention.storage, candidates.to_vec());
-        hashes.retain(|hash| storage.may_have_lost_record(hash));
-        storage.find_packed_objects(self.tenant, &hashes).await
+        self.retention.storage.find_packed_objects(self.tenant, candidates).await
     }
 
     /// Restores and reads the roots' lost objects, until all `candidates` are needed. Any of them may

@@ -172,8 +172,15 @@ impl Retention {
             }
             let hashes = Vec::from_iter(blobs.iter().map(|blob| blob.hash));
             let results = self.replication.read_grants(guard.tenant, &hashes, false).await;
-            let shared = (hashes.into_iter().zip(results))
-                .filter(|(_, result)| result.as_ref().map_or(true, is_shared_blob));
+            // A record that replaces a lost one does not show that a job has stored the blob.
+            let packed_objects = self.storage.find_packed_objects(guard.tenant, &hashes).await;
+            let may_be_packed_for_job = |hash: &Hash| match &packed_objects {
+                Ok(objects) => objects.contains_key(hash),
+                Err(_) => self.storage.may_have_lost_record(hash),
+            };
+            let shared = hashes.into_iter().zip(results).filter(|(hash, result)| {
+                result.as_ref().map_or(true, is_shared_blob) || may_be_packed_for_job(hash)
+            });
             self.log_uploads(guard, shared.map(|(hash, _)| hash).collect()).await
         };
         let (renewal, logging) =
@@ -303,13 +310,8 @@ impl Retention {
         for trees in trees.chunks(MAX_ENTRY_HASH_COUNT) {
             let root = TreeRoot { epoch, is_input: uploader.is_input, trees: trees.to_vec() };
             let command = RetentionCommand::AddTrees(root);
-            self.propose_root(
-                guard,
-                guarded_hashes,
-                None,
-                vec![Command::Retention(tenant, command)],
-            )
-            .await??;
+            let commands = vec![Command::Retention(tenant, command)];
+            self.propose_root(guard, guarded_hashes, None, commands, |_, _| {}).await??;
         }
         let mut objects = Vec::new();
         for (hash, result) in

@@ -62,18 +62,20 @@ impl Storage {
         self.tasks.run_blocking(move || storage.read_pack_sources(tenant)).await
     }
 
-    /// Those of `hashes` that a pack may restore for `tenant`. It reads only manifests.
+    /// Those of `hashes` whose record may have been lost, and that a pack may restore for `tenant`.
+    /// It reads only manifests.
     pub(crate) async fn find_packed_objects(
         &self,
         tenant: TenantId,
         hashes: &[Hash],
     ) -> Result<CoveredObjects, JobError> {
-        let mut objects = CoveredObjects::new();
+        let (mut objects, mut hashes) = (CoveredObjects::new(), hashes.to_vec());
+        hashes.retain(|hash| self.may_have_lost_record(hash));
         if hashes.is_empty() {
             return Ok(objects);
         }
         for PackSource { coverage, token, .. } in self.list_pack_sources(tenant).await? {
-            let result = self.archive.find_covered_objects(&coverage, hashes).await;
+            let result = self.archive.find_covered_objects(&coverage, &hashes).await;
             let convert_error =
                 |error| JobError::Unavailable(format!("cannot read a manifest of packs: {error}"));
             for (hash, may_be_upload) in result.map_err(convert_error)? {

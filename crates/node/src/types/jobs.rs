@@ -125,6 +125,10 @@ impl JobSettings {
     }
 
     pub fn from_entry(entry: &JobEntry) -> Self {
+        Self::from_spec(entry.id, &entry.spec)
+    }
+
+    pub fn from_spec(job: JobId, spec: &JobSpec) -> Self {
         let convert_version_2 =
             |(execute_twice, budget, is_evaluation, requires_acceptance, step_count)| {
                 let options = JobOptions {
@@ -146,12 +150,12 @@ impl JobSettings {
             let options = JobOptions { expire_after_ms, parent, label, removal_epoch, ..options };
             Self { options, step_count }
         };
-        let (_, bytes) = entry.spec.decode_options();
+        let (_, bytes) = spec.decode_options();
         wire::decode_versioned(SETTINGS_FORMAT_VERSION, bytes)
             .or_else(|_| wire::decode_versioned(3, bytes).map(convert_version_3))
             .or_else(|_| wire::decode_versioned(2, bytes).map(convert_version_2))
             // Defaults would drop the job's budget and its checks.
-            .unwrap_or_else(|error| panic!("the settings of job {} are invalid: {error}", entry.id))
+            .unwrap_or_else(|error| panic!("the settings of job {job} are invalid: {error}"))
     }
 }
 

@@ -187,3 +187,22 @@ async fn a_recursion_is_not_sampled_again_for_each_of_its_paths() {
     assert!(commands.len() < 500, "{} attempts for 21 thunks", commands.len());
     assert_eq!(BTreeSet::from_iter(commands).len(), 21, "sampled checks are dropped");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_recursion_is_still_sampled_after_a_second_node_stops_during_its_resampling() {
+    for (first_node, second_node) in [(0, 4), (4, 0), (3, 4), (1, 2)] {
+        let (mut cluster, engines) = start_faulty_cluster(|options| options.check_rate = 1.0).await;
+        set_refusal(&engines, |request| request.code != CodeVariant::Shared);
+        let lines = [upload_fibonacci(&mut cluster, false).await, create_fibonacci_step(12)];
+        let job = cluster.run_checked(&lines).await.status.job;
+        wait_until(|| cluster.nodes.values().all(|n| n.control().is_job_sampled(job))).await;
+        cluster.crash_node(first_node);
+        tokio::time::sleep(std::time::Duration::from_secs(20)).await;
+        cluster.crash_node(second_node);
+        cluster.start_node(second_node).await;
+        set_refusal(&engines, |_| false);
+        wait_until(|| cluster.nodes.values().all(|n| !n.control().is_job_sampled(job))).await;
+        let commands = engines.iter().flat_map(|e| e.checked_commands.lock().unwrap().clone());
+        assert_eq!(BTreeSet::from_iter(commands).len(), 13, "nodes {first_node} and {second_node}");
+    }
+}

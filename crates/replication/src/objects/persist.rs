@@ -153,15 +153,15 @@ impl State {
         replicas
     }
 
-    /// `objects` are reached from granted ones, so one without a grant has lost its record. The
-    /// root of its tree keeps it. Nothing here shows that it was stored again after a removal.
+    /// `objects` are reached from granted ones, so one without a grant has lost its record, which
+    /// may have shown an upload. Nothing here shows that it was stored again after a removal.
     async fn recover_grants(
         self: &Arc<Self>,
         tenant: TenantId,
         objects: &[Location],
         replicas: &mut [Replicas],
     ) {
-        let restored_grant = FencingToken { tenant, epoch: 0 }.create_restoration_grant(false);
+        let restored_grant = FencingToken { tenant, epoch: 0 }.create_restoration_grant(true);
         let items = objects.iter().map(|object| object.handle.hash).zip(replicas);
         let doubtful = items.filter(|(hash, item)| {
             let state = item.recorded_grant.as_ref().zip(self.read_tombstone(tenant, *hash).ok());

@@ -8,6 +8,8 @@ use crate::restoration::count_readable_objects;
 use hashfold_model::{Hash, JobId, Object};
 use hashfold_node::{DeletionStatus, JobOptions};
 use serde_json::{Value, json};
+use std::time::Duration;
+use tokio::time::sleep;
 
 const OBJECT_COUNT: usize = 100;
 
@@ -137,4 +139,103 @@ async fn a_release_keeps_a_protected_upload_that_a_job_stored_again_after_its_lo
     let jobs = run_producer_and_consumer(&mut cluster).await;
     release_jobs(&cluster, &jobs).await;
     assert_eq!(count_readable_objects(&cluster, &hashes).await, OBJECT_COUNT);
+}
+
+/// Runs a job that returns a tree of blobs, rebuilds the lost record of one, and releases the job.
+/// Returns whether that entry is still readable.
+async fn is_rebuilt_entry_kept(is_uploaded: bool, is_packed: bool) -> bool {
+    let mut cluster = start_cluster().await;
+    let module = cluster.upload_module("toolbox").await;
+    // Above 4 KiB, a result is placed apart from its record.
+    let parts = Vec::from_iter((0..20).map(|index| format!("{index:05000}")));
+    let blobs = Vec::from_iter(parts.iter().cloned().map(Object::from_blob));
+    if is_uploaded {
+        put_objects(cluster.get_gateway(), &blobs).await;
+    }
+    let mut step = create_step("output", "toolbox", "split 20", &["input"]);
+    step["result"] = json!("directory");
+    let input = json!({"name": "input", "text": parts.concat()});
+    let report = cluster.run_lines(&[module.clone(), input, step]).await;
+    let (mut jobs, tree) = (vec![report.status.job], report.outputs[0].get_result().unwrap().hash);
+    if is_packed {
+        let step = create_step("output", "toolbox", "checksum", &["input"]);
+        let lines = [module, json!({"name": "input", "hash": tree}), step];
+        jobs.push(run_accepted_job(&mut cluster, &lines).await);
+    }
+    let view = cluster.get_gateway().control().subscribe_view().borrow().clone();
+    let can_be_rebuilt = |hash: &Hash| {
+        let holders = view.select_holders(hash.get_prefix());
+        let mut others = cluster.nodes.iter().filter(|(index, _)| !holders.contains(index));
+        view.select_holders(tree.get_prefix()).iter().any(|index| !holders.contains(index))
+            && others.any(|(_, node)| node.store().find_handle(hash).is_some())
+    };
+    let entry = blobs.iter().map(|blob| blob.handle().hash).find(can_be_rebuilt).unwrap();
+    lose_record(&mut cluster, entry).await;
+    cluster.wait_for_report(jobs[0]).await;
+    assert!(is_readable(cluster.get_gateway(), entry).await, "the record is not rebuilt");
+    release_jobs(&cluster, &jobs).await;
+    assert!(!is_readable(cluster.get_gateway(), tree).await);
+    is_readable(cluster.get_gateway(), entry).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_release_keeps_an_upload_whose_record_was_rebuilt_from_a_result_tree() {
+    for is_packed in [false, true] {
+        assert!(is_rebuilt_entry_kept(true, is_packed).await, "is_packed = {is_packed}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_release_removes_a_packed_entry_whose_record_was_rebuilt_from_its_tree() {
+    assert!(!is_rebuilt_entry_kept(false, true).await);
+}
+
+/// See `journal/open-bugs/rebuilt-entry-outlives-its-job.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the entry outlives its job")]
+async fn a_release_removes_an_unpacked_entry_whose_record_was_rebuilt_from_its_tree() {
+    assert!(!is_rebuilt_entry_kept(false, false).await, "the entry outlives its job");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_release_keeps_a_packed_input_that_was_uploaded_between_two_losses() {
+    let (mut cluster, (blobs, hashes)) = (start_cluster().await, create_blobs());
+    let lines = send_inputs(&mut cluster, &create_directory(&blobs)).await;
+    let job = run_accepted_job(&mut cluster, &lines).await;
+    lose_record(&mut cluster, hashes[0]).await;
+    put_objects(cluster.get_gateway(), &blobs[..1]).await;
+    lose_record(&mut cluster, hashes[0]).await;
+    assert!(is_readable(cluster.get_gateway(), hashes[0]).await, "the blob is not restored");
+    release_jobs(&cluster, &[job]).await;
+    assert!(is_readable(cluster.get_gateway(), hashes[0]).await, "the release removed the upload");
+}
+
+#[tokio::test(start_paused = true)]
+async fn packs_restore_a_description_that_a_release_removed_during_its_submission() {
+    let mut cluster = start_cluster().await;
+    let (node, module) = (cluster.get_gateway().clone(), cluster.upload_module("toolbox").await);
+    for offset_ms in 0..200u8 {
+        let lines = [
+            module.clone(),
+            json!({"name": "padding", "text": format!("{offset_ms:05000}")}),
+            create_step("output", "toolbox", "checksum", &["padding"]),
+        ];
+        let description = Object::from_blob(parse_graph(&lines).encode());
+        let (hash, job) = (description.handle().hash, JobId([offset_ms + 50; 16]));
+        let earlier_jobs = [run_accepted_job(&mut cluster, &lines).await];
+        let submitting = async {
+            sleep(Duration::from_millis(offset_ms.into())).await;
+            let options = JobOptions { requires_acceptance: true, ..JobOptions::default() };
+            node.jobs.submit_job(TENANT, job, description.bytes().clone(), options).await.unwrap()
+        };
+        tokio::join!(release_jobs(&cluster, &earlier_jobs), submitting);
+        cluster.wait_for_report(job).await;
+        if node.control().read_tombstone(TENANT, hash).unwrap() > 0 {
+            drop(node);
+            lose_record(&mut cluster, hash).await;
+            assert!(is_readable(cluster.get_gateway(), hash).await, "offset_ms = {offset_ms}");
+            return;
+        }
+    }
+    panic!("no release overlapped with a submission");
 }
