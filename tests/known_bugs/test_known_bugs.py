@@ -18,6 +18,7 @@ DIRECTORY = Path(__file__).parent
 REPOSITORY = DIRECTORY.parents[1]
 TIMEOUT_S = 420
 SHUTDOWN_TIMEOUT_S = 30
+BUG_VERDICT = "verdict: bug shown"
 # Whether these show their bugs depends on the machine's speed, so they may pass.
 TIMING_DEPENDENT_SCRIPTS = {"large-fault-delays-other-jobs"}
 
@@ -64,9 +65,16 @@ def create_case(path: Path) -> object:
 def test_bug_is_absent(path: Path, tmp_path: Path) -> None:
     status = run_script(path, tmp_path / "log")
     output = (tmp_path / "log").read_text(errors="replace")[-2000:]
-    if status == 1:
+    if status == 1 and BUG_VERDICT in output:
         raise BugShownError(output)
     assert status == 0, output
+
+
+def test_import_error_is_not_a_shown_bug(tmp_path: Path) -> None:
+    path = tmp_path / "script.py"
+    path.write_text("import missing_library\n")
+    with pytest.raises(AssertionError, match="ModuleNotFoundError"):
+        test_bug_is_absent(path, tmp_path)
 
 
 def test_readme_names_every_script() -> None:
