@@ -12,6 +12,8 @@ use std::{collections::BTreeMap, time::Duration};
 const OWN_SHORTAGE_TIMEOUT: Duration = Duration::from_secs(15);
 /// A job that fills what other data leaves of a disk blocks other jobs, so its wait has a limit.
 const SHARED_SHORTAGE_TIMEOUT: Duration = Duration::from_secs(300);
+/// Of a longer interval between two failures only this much counts, since space may have returned.
+const MAX_FAILURE_INTERVAL: Duration = Duration::from_secs(60);
 /// In this time, the only worker that is large enough may restart. P4 forbids an endless wait.
 const RESTART_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_DELAY_BOUNDS: (Duration, Duration) =
@@ -43,6 +45,8 @@ pub(crate) enum Readiness {
 pub(crate) struct Candidate {
     pub node: NodeIndex,
     pub capacity: Resources,
+    /// It has not replied since it was unavailable, so it may have another `--memory` than the log says.
+    pub is_memory_stale: bool,
     pub readiness: Readiness,
 }
 
@@ -85,13 +89,18 @@ struct DiskFailures {
     /// The latest one on each worker.
     shortages: BTreeMap<NodeIndex, DiskShortage>,
     first_time: Duration,
-    last_time: Duration,
+    /// Of the latest failure whose shortage has a timeout.
+    last_counted_time: Option<Duration>,
+    /// The sum of the intervals between such failures.
+    duration: Duration,
 }
 
 /// What earlier executions have shown about where a step can run.
 #[derive(Default)]
 pub(crate) struct History {
     required: Resources,
+    /// When `required.memory_bytes` last increased.
+    memory_increase_time: Duration,
     /// They get the step only if no other worker can, and then in this order.
     pub avoided_nodes: NodeList,
     /// The node for the next assignment, where the step has its inputs.
@@ -122,8 +131,10 @@ impl History {
         self.avoid_node(node);
         (self.failure_count, self.last_failure_time) = (self.failure_count.saturating_add(1), now);
         match *reason {
-            RetryReason::Memory { required_bytes } => {
-                self.required.memory_bytes = self.required.memory_bytes.max(required_bytes);
+            RetryReason::Memory { required_bytes }
+                if required_bytes > self.required.memory_bytes =>
+            {
+                (self.required.memory_bytes, self.memory_increase_time) = (required_bytes, now);
             }
             RetryReason::DiskSpace { required_bytes, shortage } => {
                 self.required.disk_bytes = self.required.disk_bytes.max(required_bytes);
@@ -131,7 +142,10 @@ impl History {
                     || DiskFailures { first_time: now, ..Default::default() }.into();
                 let failures = self.disk_failures.get_or_insert_with(create_failures);
                 failures.shortages.insert(node, shortage);
-                failures.last_time = now;
+                if shortage != DiskShortage::OtherData {
+                    let last_time = failures.last_counted_time.replace(now).unwrap_or(now);
+                    failures.duration += (now - last_time).min(MAX_FAILURE_INTERVAL);
+                }
             }
             _ => {}
         }
@@ -153,8 +167,13 @@ pub(crate) fn place_step(
     now: Duration,
 ) -> Decision {
     let History { required, ref avoided_nodes, last_failure_time, .. } = *history;
-    let suitable = (workers.iter())
-        .filter(|w| !forbidden_nodes.contains(&w.node) && w.capacity.covers(required));
+    // Nodes that keep restarting must not keep the step waiting.
+    let allows_stale_memory = now < history.memory_increase_time + RESTART_TIMEOUT;
+    let may_fit = |worker: &Candidate| match worker.is_memory_stale && allows_stale_memory {
+        true => worker.capacity.disk_bytes >= required.disk_bytes,
+        false => worker.capacity.covers(required),
+    };
+    let suitable = workers.iter().filter(|w| !forbidden_nodes.contains(&w.node) && may_fit(w));
     let ready = suitable.clone().filter(|worker| worker.readiness == Readiness::Ready);
     let may_lack_space = history.disk_failures.is_some() || ready.clone().next().is_none();
     if may_lack_space && has_shortage_timed_out(history, suitable.clone(), now) {
@@ -229,8 +248,8 @@ fn has_shortage_timed_out<'a>(
     let (mut max_full_bytes, mut may_space_return) = (0, false);
     for worker in workers {
         // Only a repeated failure shows that a shortage has lasted.
-        let failure = (failures.shortages.get(&worker.node))
-            .map(|shortage| (*shortage, failures.last_time - failures.first_time));
+        let failure =
+            (failures.shortages.get(&worker.node)).map(|shortage| (*shortage, failures.duration));
         let refusal = match worker.readiness {
             Readiness::DiskFull { shortage, since } => Some((shortage, now - since)),
             _ => None,

@@ -92,12 +92,10 @@ impl WorkerSet {
             (*node, Readiness::Unavailable { since })
         });
         let create_candidate = |(node, readiness)| {
-            let mut capacity = self.capacities.get(&node).copied().unwrap_or(Resources::UNBOUNDED);
-            // It may restart with another `--memory`, and be up before the log has the new value.
-            if let Some((Refusal::Unavailable, _)) = self.refusals.get(&node) {
-                capacity.memory_bytes = u64::MAX;
-            }
-            Candidate { node, capacity, readiness }
+            let capacity = self.capacities.get(&node).copied().unwrap_or(Resources::UNBOUNDED);
+            let is_memory_stale =
+                matches!(self.refusals.get(&node), Some((Refusal::Unavailable, _)));
+            Candidate { node, capacity, is_memory_stale, readiness }
         };
         present.chain(absent).map(create_candidate).collect()
     }

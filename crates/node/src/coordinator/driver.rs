@@ -7,9 +7,10 @@ use super::records::RecordQueue;
 use super::settlement::ClaimBaseline;
 use crate::rpc::{Assign, CALL_TIMEOUT, EndRun, Persistence};
 use crate::services::{Hold, Release};
-use hashfold_model::{Hash, Location, Map, NodeIndex, NodeList, StepIndex};
+use hashfold_model::{Hash, Location, Map, NodeIndex, NodeList, Resources, StepIndex};
 use hashfold_scheduler::{
-    PaymentStatus, Progress, RecordedCost, Refusal, Report, RunId, Spending, WorkerStatus,
+    PaymentStatus, Progress, RecordedCost, Refusal, Report, RunId, Spending, WaitReason,
+    WorkerStatus,
 };
 use hashfold_store::PinGuard;
 use std::{
@@ -75,6 +76,8 @@ pub(crate) struct RunDriver {
     sender: mpsc::UnboundedSender<Event>,
     receiver: mpsc::UnboundedReceiver<Event>,
     dedication: Option<Arc<()>>,
+    /// A step may fit only on this node, so it is a worker for the rest of the run.
+    needs_local_worker: bool,
     /// They have answered a provisional assignment, and wait to hear that the job has started.
     unconfirmed_workers: BTreeSet<NodeIndex>,
     /// They wait while workers are sent their next steps.
@@ -116,6 +119,7 @@ impl RunDriver {
             sender,
             receiver,
             dedication: None,
+            needs_local_worker: false,
             unconfirmed_workers: BTreeSet::new(),
             reports: VecDeque::new(),
             start_time: now,
@@ -323,15 +327,28 @@ impl RunDriver {
             && step_count >= 16 * workers.len();
         // Two other workers remain, so that one can check the other.
         let lacks_memory = workers.len() >= 3 && self.coordinator.lacks_queue_memory(step_count);
-        let is_dedicated = (lacks_time || lacks_memory) && !self.progress.context().is_check;
+        let prefers_dedication = (lacks_time || lacks_memory) && !self.progress.context().is_check;
+        let (local_node, capacities) =
+            (self.coordinator.index, self.coordinator.control.get_capacities());
+        let get_capacity = |node| capacities.get(&node).copied().unwrap_or(Resources::UNBOUNDED);
+        let has_substitute = prefers_dedication
+            && workers.iter().any(|worker| {
+                worker.node != local_node
+                    && get_capacity(worker.node).covers(get_capacity(local_node))
+            });
+        self.needs_local_worker |= prefers_dedication
+            && !has_substitute
+            && self.progress.find_wait_reason() == Some(WaitReason::LargerWorker);
+        let is_dedicated = prefers_dedication && !self.needs_local_worker;
         self.dedication = is_dedicated.then(|| self.coordinator.dedication.clone());
         if is_dedicated {
-            workers.retain(|worker| worker.node != self.coordinator.index);
+            workers.retain(|worker| worker.node != local_node);
         }
         self.progress.set_single_node(view.members().len() == 1);
         let is_changed = self.progress.set_workers(workers);
         let members = view.members().iter().filter(|m| m.is_executor()).map(|m| m.index);
-        self.progress.set_members(members, self.coordinator.control.get_capacities());
+        let members = members.filter(|node| !(has_substitute && *node == local_node));
+        self.progress.set_members(members, capacities);
         if is_changed {
             self.progress
                 .discard_unreachable_objects(|node| self.coordinator.is_reachable(&view, node));

@@ -2,6 +2,7 @@
 
 mod full_disks;
 mod memory;
+mod placement;
 mod sizes;
 
 use crate::harness::{Cluster, create_step, get_error, parse_graph};

@@ -12,12 +12,16 @@ use tokio::time::sleep;
 const CACHE_BYTES: u64 = 8 << 20;
 const GRAPH_BYTES: u64 = 4 << 20;
 
-fn limit_memory(options: &mut NodeOptions) {
+pub(super) fn limit_memory(options: &mut NodeOptions) {
     (options.memory_cache_bytes, options.graph_memory_bytes) = (CACHE_BYTES, GRAPH_BYTES);
 }
 
 /// One step that reads `part_count` results of `part_bytes` each.
-async fn create_fan_in(cluster: &mut Cluster, part_count: usize, part_bytes: u64) -> Vec<Value> {
+pub(super) async fn create_fan_in(
+    cluster: &mut Cluster,
+    part_count: usize,
+    part_bytes: u64,
+) -> Vec<Value> {
     let names = Vec::from_iter((0..part_count).map(|index| format!("part-{index}")));
     let mut lines = vec![cluster.upload_module("toolbox").await];
     for (index, name) in names.iter().enumerate() {
