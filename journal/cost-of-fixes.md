@@ -91,3 +91,19 @@ workload was timed.
 
 The one-step job was thus already 0.7 ms slower there. The extra 15 ms of the next night's upload did not recur. The release's own medians
 in this table differ from those above by up to 17%, so the two measurements do not show what the fixes after 954c010 cost by themselves.
+
+## The restructuring after c489607
+
+This compares the release c489607 with 709554f, which adds fencing tokens for removals, confirmed repair, placement by resources and
+the split of `Progress`. The method is the same, with seven timed rounds. Each round has a new seed, from 7302 to 7308, which both
+commits use. Every output was correct, and all ranges overlap.
+
+| case | c489607 | 709554f | change | ranges overlap |
+| --- | --- | --- | --- | --- |
+| `audit`, first run, s | 1.432 (1.287 to 1.666) | 1.468 (1.293 to 1.597) | +2.5% | yes |
+| `audit`, unchanged, s | 0.098 (0.082 to 0.113) | 0.097 (0.094 to 0.121) | -1.0% | yes |
+| `audit`, next night, s | 0.224 (0.206 to 0.233) | 0.214 (0.179 to 0.243) | -4.5% | yes |
+| `audit`, upload of 1.1 GB, s | 3.394 (3.335 to 3.477) | 3.320 (3.199 to 3.439) | -2.2% | yes |
+| `audit`, next night's upload of 21 MB, s | 0.127 (0.121 to 0.132) | 0.134 (0.125 to 0.138) | +5.5% | yes |
+| `latency`, p50, ms | 5.51 (5.24 to 6.62) | 5.76 (5.26 to 6.00) | +4.5% | yes |
+| `latency`, p99, ms | 10.54 (9.13 to 12.42) | 8.38 (7.37 to 12.82) | -20.5% | yes |
