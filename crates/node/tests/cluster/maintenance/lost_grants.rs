@@ -1,12 +1,12 @@
 //! Deletions and releases are final after the loss of three disks, and a release keeps uploads.
 
 use super::{replace_disks, upload_inputs, wait_until, wait_until_ok_to_stop, wait_until_repaired};
-use crate::deletion::{create_directory, is_readable, put_objects};
+use crate::deletion::{create_directory, delete_object, is_readable, put_objects};
 use crate::harness::{Cluster, TENANT, create_step, parse_graph};
 use crate::release::send_inputs;
 use crate::restoration::count_readable_objects;
 use hashfold_model::{Hash, JobId, Object};
-use hashfold_node::{DeletionStatus, JobOptions};
+use hashfold_node::{DeletionStatus, JobOptions, ObjectStatus};
 use serde_json::{Value, json};
 use std::time::Duration;
 use tokio::time::sleep;
@@ -238,4 +238,17 @@ async fn packs_restore_a_description_that_a_release_removed_during_its_submissio
         }
     }
     panic!("no release overlapped with a submission");
+}
+
+/// See `journal/open-bugs/loss-after-removal-is-not-found.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "expected Lost, got Absent")]
+async fn an_upload_that_followed_its_deletion_is_reported_as_lost() {
+    let (mut cluster, (blobs, hashes)) = (start_cluster().await, create_blobs());
+    put_objects(cluster.get_gateway(), &blobs[..1]).await;
+    assert_eq!(delete_object(cluster.get_gateway(), hashes[0]).await, DeletionStatus::Deleted);
+    put_objects(cluster.get_gateway(), &blobs[..1]).await;
+    lose_record(&mut cluster, hashes[0]).await;
+    let statuses = cluster.get_gateway().storage.locate_current_objects(TENANT, &hashes[..1]).await;
+    assert!(statuses[0] == ObjectStatus::Lost, "expected Lost, got {:?}", statuses[0]);
 }
