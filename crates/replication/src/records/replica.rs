@@ -14,8 +14,8 @@ use std::sync::Arc;
 
 pub struct RecordTable {
     pub table: Table,
-    /// The keys that this node is handing off. A write removes its keys and so cancels their drop,
-    /// because its acknowledgement may let another node drop its own copy (I8).
+    /// The keys that this node is handing off. A write or a repair's comparison removes its keys and so
+    /// cancels their drop, because its sender then counts this node as a replica (I8).
     pub dropping_keys: Mutex<Set<Hash>>,
     pub populated_ranges: Mutex<PopulatedRanges>,
     /// Empty for object records, whose misses a search confirms.
@@ -33,6 +33,19 @@ impl RecordTable {
             populated_ranges,
             backlog: Mutex::default(),
         })
+    }
+}
+
+impl State {
+    /// Must succeed before the records that `table_id` has now count as replicas.
+    pub async fn sync_records(&self, table_id: TableId) -> Option<()> {
+        let table = &self.get_table(table_id).table;
+        log_storage_error(table.sync().await)?;
+        // A replica that loses an object's record without noticing would vouch for its absence.
+        if table_id == TableId::Objects {
+            log_storage_error(table.sync_header().await)?;
+        }
+        Some(())
     }
 }
 
@@ -59,11 +72,7 @@ async fn handle_write(
     let size_bytes = request.records.size_bytes();
     let reply = state.run_work(size_bytes, move |state| merge(state, &request)).await?;
     // Also for unchanged records, whose earlier write may not be synced yet.
-    log_storage_error(state.get_table(table).table.sync().await)?;
-    // A replica that loses an object's record without noticing would vouch for its absence.
-    if table == TableId::Objects {
-        log_storage_error(state.object_table.table.sync_header().await)?;
-    }
+    state.sync_records(table).await?;
     Some(reply)
 }
 

@@ -209,6 +209,8 @@ pub async fn repair_records(
 ) -> HashRangeSet {
     let (mut failed_nodes, mut results) = (Failures::default(), Vec::new());
     for table in TABLES {
+        // This node counts itself, and a running handoff may have checked its replicas in an older view.
+        state.run_blocking(move |state| state.get_table(table).dropping_keys.lock().clear()).await;
         let (segments, _) = list_segments(state, router, table).await;
         let mut scanner = RangeScanner::new(state, table, Pacer::for_plan(plan));
         let mut pages = Vec::<(Vec<Entry>, HashRange)>::new();
@@ -255,7 +257,7 @@ async fn repair_pages(
         let (page, fingerprints) = (&page, &fingerprints);
         let send = |node: NodeIndex| async move {
             match node == state.local_index {
-                true => Ok(()),
+                true => state.sync_records(table).await.ok_or(CallFailure::Refused),
                 false => repair_page(state, node, table, page, fingerprints).await,
             }
         };
@@ -293,6 +295,7 @@ async fn repair_page(
     if missing.is_empty() { Ok(()) } else { send_records(state, node, table, &missing).await }
 }
 
+/// The sender counts each record of the reply as a replica, so the reply promises as much as a write's.
 pub async fn handle_compare(
     state: Arc<State>,
     _sender: NodeIndex,
@@ -300,6 +303,8 @@ pub async fn handle_compare(
 ) -> Option<Comparison> {
     let CompareRecords { table, first_key, last_key, record_count, digest } = request;
     let compare = move |state: &Arc<State>| {
+        let compared_keys = first_key..=last_key;
+        state.get_table(table).dropping_keys.lock().retain(|key| !compared_keys.contains(key));
         let mut fingerprints = Vec::new();
         let (mut start, mut limit) = (Some(first_key), record_count.min(PAGE_RECORD_COUNT) + 1);
         // Beyond the bound, the sender only repeats some records that are already here.
@@ -319,5 +324,7 @@ pub async fn handle_compare(
         let is_equal = compute_digest(&fingerprints) == digest;
         Some(if is_equal { Comparison::Equal } else { Comparison::Different(fingerprints) })
     };
-    state.run_blocking(compare).await
+    let comparison = state.run_blocking(compare).await?;
+    state.sync_records(table).await?;
+    Some(comparison)
 }
