@@ -41,6 +41,7 @@ A node's ranges come from a walk backward from its 64 points, which passes about
 - **Domains count only with three.** With two, a write that must span them would stop whenever one is unreachable or full. The rule
   depends on the key's holders, because a small domain is not near every key. Earlier records gain it through the repair that follows
   a change of domains or an upgrade. Marking every member as changed at an upgrade would exceed the limit of 128 candidates.
+  [Uneven domains](bugs/uneven-domains-stop-writes.md) later changed this rule.
 
 Liveness entries no longer write the disk ledger. That exposed an older bug: a node copied the control table from any peer that had
 applied the table's last write, including one with a discarded log that was too far behind to notice.
@@ -51,7 +52,8 @@ applied the table's last write, including one with a discarded log that was too 
 three replicas and two faults. One run with three replicas and three faults passed after 235 million.
 Each of eleven broken variants has a counterexample of at most ten steps. The first model also
 explored repairs without effect, and exceeded 8 GB. The model has one range and one operation at a time; a randomized test of
-`list_candidates` covers the real ring, removals and changes of domains.
+`list_candidates` covers the real ring, removals and changes of domains. Those counts precede the separate step for a handoff's drop,
+whose lack [hid a bug](bugs/repair-counted-unsafe-replicas.md).
 
 ## What remains
 

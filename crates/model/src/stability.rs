@@ -3,6 +3,7 @@
 //! The control log replicates this, so neither a restart nor a timeout can forget a change. The
 //! candidates of a search, the reported losses and the removal of a dead member all follow from it.
 
+use crate::view::ExemptDomains;
 use crate::{HashRange, HashRangeSet, Member, MemberRole, NodeIndex};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -13,15 +14,16 @@ pub enum ChangeId {
     Placement(NodeIndex),
     /// The disk was replaced, rolled back, or removed without a handoff.
     DiskLoss(NodeIndex),
-    /// An earlier release may have acknowledged writes within one failure domain.
-    Upgrade,
+    /// A failure domain that is not exempt may have all replicas of a record, because it was exempt or
+    /// because an earlier release acknowledged the write.
+    DomainSpread,
 }
 
 impl ChangeId {
     pub fn find_node(self) -> Option<NodeIndex> {
         match self {
             Self::Placement(node) | Self::DiskLoss(node) => Some(node),
-            Self::Upgrade => None,
+            Self::DomainSpread => None,
         }
     }
 }
@@ -113,7 +115,7 @@ impl Stability {
     }
 
     pub fn iterate_lost_nodes(&self) -> impl Iterator<Item = NodeIndex> {
-        let losses = self.changes.range(ChangeId::DiskLoss(0)..ChangeId::Upgrade);
+        let losses = self.changes.range(ChangeId::DiskLoss(0)..ChangeId::DomainSpread);
         losses.filter_map(|(id, _)| id.find_node())
     }
 
@@ -189,6 +191,9 @@ impl Stability {
         for new in current.iter().filter(|member| find_member(previous, member.index).is_none()) {
             let id = ChangeId::Placement(new.index);
             self.open_change(id, view_version, &ring, new.into()).add_state(None);
+        }
+        if !ExemptDomains::from(previous).is_subset(&current.into()) {
+            self.open_change(ChangeId::DomainSpread, view_version, &ring, MemberHistory::default());
         }
     }
 

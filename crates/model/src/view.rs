@@ -4,6 +4,7 @@ mod candidates;
 mod domains;
 
 pub use candidates::{Candidates, SEARCH_WIDTH};
+pub(crate) use domains::ExemptDomains;
 
 use crate::ring::{POSITIONS_PER_NODE, Ring, compute_position};
 use crate::{HashRange, Member, NodeIndex, Stability};
@@ -28,6 +29,7 @@ pub struct ClusterView {
     has_failure_domains: bool,
     /// A member without a failure domain counts as one.
     domain_count: usize,
+    exempt_domains: ExemptDomains,
     stability: Arc<Stability>,
 }
 
@@ -40,8 +42,16 @@ impl ClusterView {
         let domains = members.iter().map(|member| member.failure_domain.as_str());
         let (unnamed, named): (Vec<_>, Vec<_>) = domains.partition(|domain| domain.is_empty());
         let domain_count = unnamed.len() + BTreeSet::from_iter(named).len();
-        let stability = Arc::default();
-        Self { version, members, ring, has_failure_domains, domain_count, stability }
+        let (exempt_domains, stability) = (ExemptDomains::from(&members[..]), Arc::default());
+        Self {
+            version,
+            members,
+            ring,
+            has_failure_domains,
+            domain_count,
+            exempt_domains,
+            stability,
+        }
     }
 
     /// A confirmation changes `stability`, but not the version.

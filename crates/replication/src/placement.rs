@@ -333,10 +333,14 @@ impl Router {
         tried_nodes: &[NodeIndex],
     ) -> Option<NodeIndex> {
         let view = &self.view;
-        let window = view.select_nodes(position, SEARCH_WIDTH, Member::can_hold_replicas);
-        let untried = window.into_iter().filter(|node| {
+        let is_suitable = |node: &NodeIndex| {
             !tried_nodes.contains(node) && view.find_domain(*node) != view.find_domain(replica)
+        };
+        let nodes = self.select_write_window(position).unwrap_or_else(|| {
+            let predicate = |m: &Member| m.can_hold_replicas() && is_suitable(&m.index);
+            view.select_nodes(position, SEARCH_WIDTH, predicate)
         });
+        let untried = nodes.into_iter().filter(is_suitable);
         untried.min_by_key(|node| (!self.is_live(*node), self.avoided_nodes.contains(node)))
     }
 

@@ -4,7 +4,8 @@
 //! preference order is that of the bits. Nodes' views are not modelled: a write, a handoff or a repair
 //! may send the record to any nodes, which covers stale views and full disks. A node that is marked
 //! down may still act, any node may be silent in a search, and a join is a return. Reports and
-//! decisions are made as early as they can be, and may be committed at any later time.
+//! decisions are made as early as they can be, and may be committed at any later time. Likewise, a
+//! handoff drops its copy at any time after its barrier, also during another operation.
 
 use stateright::{Checker, Model, Property};
 
@@ -22,6 +23,8 @@ enum Defect {
     HandoffSkipsBarrier,
     RepairSkipsBarrier,
     BarrierIgnoresIncarnations,
+    /// A repair counts a copy without cancelling its pending drop.
+    RepairKeepsPendingDrop,
     /// A report also counts for a later occurrence of its change.
     ReportIgnoresVersion,
     CommitIgnoresVersion,
@@ -37,7 +40,7 @@ struct Protocol {
     node_count: usize,
     replica_count: u32,
     search_width: u32,
-    /// These share a failure domain, and each other node has its own.
+    /// These share a failure domain that is not exempt, and each other node has its own.
     shared_domain: Nodes,
     max_fault_count: u8,
     defect: Option<Defect>,
@@ -54,6 +57,8 @@ enum Operation {
 struct State {
     up_nodes: Nodes,
     copies: Nodes,
+    /// Their handoffs have passed the barrier.
+    dropping_nodes: Nodes,
     is_acknowledged: bool,
     open_changes: Changes,
     /// The nodes that have reported the repair of each change.
@@ -75,6 +80,7 @@ enum Action {
     /// The read barrier and the check of the replicas.
     Finish,
     Abandon,
+    Drop(usize),
     ToggleLiveness(usize),
     ReplaceDisk(usize),
     Commit(usize),
@@ -124,7 +130,7 @@ impl Protocol {
     }
 
     fn lacks_domain_spread(&self, nodes: Nodes, holders: Nodes) -> bool {
-        nodes & !self.shared_domain == 0 && (holders & !self.shared_domain).count_ones() >= 2
+        nodes & !self.shared_domain == 0 && holders & !self.shared_domain != 0
     }
 
     fn is_full_replica_set(&self, state: &State, skips_barrier: bool) -> bool {
@@ -167,7 +173,7 @@ impl Protocol {
         self.is_full_replica_set(state, self.has_defect(defect)).then_some(())?;
         match state.operation? {
             Operation::Write => state.is_acknowledged = true,
-            Operation::Handoff(node) => state.copies &= !(1 << node),
+            Operation::Handoff(node) => state.dropping_nodes |= 1 << node,
             Operation::Repair(node) => {
                 iterate_bits(state.covered_changes).for_each(|c| state.reports[c] |= 1 << node)
             }
@@ -232,8 +238,11 @@ impl Model for Protocol {
             actions.push(Action::Start(Operation::Write));
         } else {
             for node in iterate_bits(state.copies) {
-                actions
-                    .extend([Operation::Handoff(node), Operation::Repair(node)].map(Action::Start));
+                actions.push(Action::Start(Operation::Repair(node)));
+                // `drop_model.rs` covers concurrent drops.
+                if state.dropping_nodes == 0 {
+                    actions.push(Action::Start(Operation::Handoff(node)));
+                }
             }
         }
         for node in (0..self.node_count).filter(|_| state.fault_count < self.max_fault_count) {
@@ -243,6 +252,7 @@ impl Model for Protocol {
                 actions.push(Action::ReplaceDisk(node));
             }
         }
+        actions.extend(iterate_bits(state.dropping_nodes).map(Action::Drop));
         actions.extend(iterate_bits(state.decided_changes).map(Action::Commit));
     }
 
@@ -258,6 +268,13 @@ impl Model for Protocol {
             Action::Send(node) => {
                 state.copies |= 1 << node;
                 state.replicas |= 1 << node;
+                if !self.has_defect(Defect::RepairKeepsPendingDrop) {
+                    state.dropping_nodes &= !(1 << node);
+                }
+            }
+            Action::Drop(node) => {
+                state.copies &= !(1 << node);
+                state.dropping_nodes &= !(1 << node);
             }
             Action::Finish => self.finish_operation(&mut state)?,
             Action::Abandon => state.end_operation(),
@@ -267,6 +284,7 @@ impl Model for Protocol {
             }
             Action::ReplaceDisk(node) => {
                 state.copies &= !(1 << node);
+                state.dropping_nodes &= !(1 << node);
                 if !self.has_defect(Defect::BarrierIgnoresIncarnations) {
                     state.replicas &= !(1 << node);
                 }
@@ -340,6 +358,7 @@ fn each_defect_permits_a_false_proof() {
         HandoffSkipsBarrier,
         RepairSkipsBarrier,
         BarrierIgnoresIncarnations,
+        RepairKeepsPendingDrop,
         ReportIgnoresVersion,
         CommitIgnoresVersion,
         ConfirmationTrustsNewDisks,

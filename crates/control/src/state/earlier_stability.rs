@@ -102,7 +102,7 @@ impl State {
             open_change(ChangeId::DiskLoss(node), MemberHistory::default());
         }
         if members.iter().any(|member| !member.failure_domain.is_empty()) {
-            open_change(ChangeId::Upgrade, MemberHistory::default());
+            open_change(ChangeId::DomainSpread, MemberHistory::default());
         }
         stability
     }
@@ -153,7 +153,7 @@ mod tests {
             let (state, ledger) = create_earlier_state(failure_domain);
             let stability = state.convert_earlier_stability(&ledger);
             assert_eq!(
-                stability.find_change(ChangeId::Upgrade).is_none(),
+                stability.find_change(ChangeId::DomainSpread).is_none(),
                 failure_domain.is_empty()
             );
         }

@@ -2,7 +2,49 @@
 
 use super::{ClusterView, DOMAIN_SEARCH_LENGTH, Position};
 use crate::ring::{POSITIONS_PER_NODE, compute_position};
-use crate::{ChangeId, NodeIndex};
+use crate::{ChangeId, Member, NodeIndex};
+use std::collections::BTreeMap;
+
+/// The failure domains that may have all replicas of a write. Any other has a minority of the members,
+/// so every majority includes a node outside it.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) enum ExemptDomains {
+    #[default]
+    None,
+    /// It has at least half of the members, so its loss stops the cluster in any case.
+    Largest(String),
+    /// There are fewer than three domains.
+    All,
+}
+
+impl From<&[Member]> for ExemptDomains {
+    fn from(members: &[Member]) -> Self {
+        let mut member_counts = BTreeMap::<&str, usize>::new();
+        for member in members {
+            *member_counts.entry(&member.failure_domain).or_default() += 1;
+        }
+        let unnamed_count = member_counts.remove("").unwrap_or(0);
+        if !member_counts.is_empty() && member_counts.len() + unnamed_count < 3 {
+            return Self::All;
+        }
+        let largest = member_counts.into_iter().find(|(_, count)| 2 * count >= members.len());
+        largest.map_or(Self::None, |(domain, _)| Self::Largest(domain.into()))
+    }
+}
+
+impl ExemptDomains {
+    fn contains(&self, domain: &str) -> bool {
+        match self {
+            Self::None => false,
+            Self::Largest(largest) => largest == domain,
+            Self::All => true,
+        }
+    }
+
+    pub(crate) fn is_subset(&self, other: &Self) -> bool {
+        self == other || *self == Self::None || *other == Self::All
+    }
+}
 
 impl ClusterView {
     /// `None` for a member without one, which counts as a domain of its own.
@@ -10,20 +52,23 @@ impl ClusterView {
         Some(self.find_member(node)?.failure_domain.as_str()).filter(|domain| !domain.is_empty())
     }
 
-    /// Whether `nodes` has members of two domains other than `domain`.
-    fn has_two_other_domains(&self, domain: &str, nodes: impl Iterator<Item = NodeIndex>) -> bool {
-        let domains = nodes.map(|node| self.find_domain(node).ok_or(node));
-        let mut others = domains.filter(|other| *other != Ok(domain));
-        others.next().is_some_and(|first| others.any(|other| other != first))
+    /// Whether replicas in `domain` need a further one, given these `holders` of their position.
+    fn requires_other_domain(
+        &self,
+        domain: &str,
+        mut holders: impl Iterator<Item = NodeIndex>,
+    ) -> bool {
+        !self.exempt_domains.contains(domain)
+            && holders.any(|node| self.find_domain(node) != Some(domain))
     }
 
-    /// Whether `replicas` share a domain, although `position` has holders in two others. They then do
-    /// not count. With only one other domain, its failure would stop all writes.
+    /// Whether `replicas` share a domain that is not exempt, although `position` has a holder in
+    /// another. They then do not count.
     pub fn lacks_domain_spread(&self, position: Position, replicas: &[NodeIndex]) -> bool {
         self.has_failure_domains
             && find_shared_domain(replicas.iter().map(|node| self.find_domain(*node))).is_some_and(
                 |domain| {
-                    self.has_two_other_domains(domain, self.select_holders(position).into_iter())
+                    self.requires_other_domain(domain, self.select_holders(position).into_iter())
                 },
             )
     }
@@ -42,7 +87,7 @@ impl ClusterView {
             earlier.chain(self.find_member(*node).map(|_| self.find_domain(*node)))
         };
         let domain = find_shared_domain(nodes.iter().flat_map(list_domains));
-        let Some(domain) = domain.filter(|_| find_change(ChangeId::Upgrade).is_none()) else {
+        let Some(domain) = domain.filter(|_| find_change(ChangeId::DomainSpread).is_none()) else {
             return false;
         };
         // In those views, the points of former members have shortened the search for a new domain.
@@ -64,7 +109,7 @@ impl ClusterView {
             .take(DOMAIN_SEARCH_LENGTH.saturating_sub(former_point_count))
             .map(|(_, offset)| &self.members[*offset as usize])
             .filter(|member| self.is_stable_holder(member, segment));
-        self.has_two_other_domains(domain, stable_holders.map(|member| member.index))
+        self.requires_other_domain(domain, stable_holders.map(|member| member.index))
     }
 }
 

@@ -88,7 +88,11 @@ pub struct Changes {
     sequence_number: u64,
 }
 
-pub fn compare_views(previous: &ClusterView, current: &ClusterView) -> Vec<(NodeIndex, Cause)> {
+pub fn compare_views(
+    previous: &ClusterView,
+    current: &ClusterView,
+    local_index: NodeIndex,
+) -> Vec<(NodeIndex, Cause)> {
     let find_cause = |member: &Member| {
         let Some(old) = previous.find_member(member.index) else {
             // A starting node's first view is no change. It checks everything after its grace period.
@@ -120,7 +124,7 @@ pub fn compare_views(previous: &ClusterView, current: &ClusterView) -> Vec<(Node
                 let cause = if current.is_up(node) { Cause::Return } else { Cause::Absence };
                 causes.entry(node).or_insert(cause);
             }
-            ChangeId::Upgrade => {}
+            ChangeId::DomainSpread => _ = causes.entry(local_index).or_insert(Cause::Return),
         }
     }
     causes.into_iter().collect()
@@ -170,8 +174,8 @@ impl Changes {
         self.nodes.insert(node, change);
     }
 
-    /// The ranges in which this node has yet to repair the change `id`. Its own comparison after a
-    /// start repairs an upgrade.
+    /// The ranges in which this node has yet to repair the change `id`. Its own change covers the
+    /// whole ring, and so also stands for [`ChangeId::DomainSpread`].
     pub fn get_pending_ranges(&self, id: ChangeId, local_index: NodeIndex) -> HashRangeSet {
         match (id, self.nodes.get(&id.find_node().unwrap_or(local_index))) {
             (ChangeId::DiskLoss(_), Some(change)) => change.pending_loss.ranges.clone(),

@@ -275,7 +275,7 @@ async fn watch_view(state: Arc<State>) {
     let (mut receiver, mut view) = (state.view.clone(), Arc::default());
     loop {
         let previous_view = std::mem::replace(&mut view, receiver.borrow_and_update().clone());
-        for (node, cause) in changes::compare_views(&previous_view, &view) {
+        for (node, cause) in changes::compare_views(&previous_view, &view, state.local_index) {
             let change = view.stability().find_change(ChangeId::Placement(node));
             let view_version = change.map_or(view.version(), |change| change.view_version);
             let time = previous_view.is_up(state.local_index).then(Instant::now);

@@ -135,6 +135,25 @@ impl TestCluster {
         self.options.read_barrier = None;
     }
 
+    /// The node learns views only from its read barriers, whose replies arrive after `delay`.
+    pub fn restart_with_delayed_barriers(&mut self, index: NodeIndex, delay: Duration) {
+        let (local_view, current_view) =
+            (Arc::new(watch::Sender::new(self.get_view())), self.view.subscribe());
+        let receiver = local_view.subscribe();
+        self.options.read_barrier = Some(ReadBarrier::new(move || {
+            let (local_view, view) = (local_view.clone(), current_view.borrow().clone());
+            Box::pin(async move {
+                sleep(delay).await;
+                local_view.send_replace(view);
+                true
+            })
+        }));
+        self.crash_node(index);
+        let disk = self.get_node(index).disk.clone();
+        self.nodes[index as usize] = self.start_node_with_view(index, disk, receiver);
+        self.options.read_barrier = None;
+    }
+
     pub fn wipe_node(&mut self, index: NodeIndex) {
         self.crash_node(index);
         self.get_node(index).disk.wipe();

@@ -466,7 +466,7 @@ async fn a_lost_failure_domain_prevents_no_proof_once_earlier_records_are_spread
             (0..12).for_each(|node| cluster.restart_node(node));
             cluster.update_stability(|stability| {
                 let ring = HashRangeSet::create_full();
-                stability.open_change(ChangeId::Upgrade, 1, &ring, Default::default());
+                stability.open_change(ChangeId::DomainSpread, 1, &ring, Default::default());
             });
         }
         assert!(!cluster.confirm_placement(0).await);
@@ -477,5 +477,117 @@ async fn a_lost_failure_domain_prevents_no_proof_once_earlier_records_are_spread
         assert_eq!(count_unavailable_hashes(&cluster).await == 0, is_confirmed);
         sleep(2 * GRACE_PERIOD).await;
         assert_eq!(cluster.confirm_placement(0).await, is_confirmed);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delayed_handoff_keeps_a_record_that_a_repair_has_counted() {
+    let mut cluster = TestCluster::start(7);
+    let (blob, hash) = find_blob(|_| true);
+    let nodes = list_first_nodes(&cluster.get_view(), hash, 5);
+    let (substitute, reader) = (nodes[3], nodes[4]);
+    stop_nodes(&cluster, &nodes[..1]);
+    let objects = vec![(blob, find_position_without(&cluster.get_view(), &nodes[..4]))];
+    cluster.get_replication(reader).store_placed_objects(TENANT, objects).await.unwrap();
+    start_nodes(&mut cluster, &nodes[..1]);
+    cluster.restart_with_delayed_barriers(substitute, 2 * GRACE_PERIOD);
+    let is_sent = |c: &TestCluster| c.list_record_holders(TableId::Objects, &hash).len() == 4;
+    cluster.wait_until("the handoff has sent the record", is_sent).await;
+
+    // The substitute is a holder again, while its handoff awaits a barrier of the previous view.
+    stop_nodes(&cluster, &nodes[..1]);
+    cluster.wait_until_confirmed(reader).await;
+    sleep(2 * GRACE_PERIOD).await;
+    stop_nodes(&cluster, &nodes[1..3]);
+    assert_eq!(locate_object(&cluster, reader, hash).await, Ok(()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repair_does_not_count_a_record_that_is_not_synced() {
+    let mut cluster = TestCluster::start(7);
+    let (blob, hash) = find_blob(|_| true);
+    let nodes = list_first_nodes(&cluster.get_view(), hash, 5);
+    let (new_holder, reader) = (nodes[3], nodes[4]);
+    let objects = vec![(blob, find_position_without(&cluster.get_view(), &nodes[..4]))];
+    cluster.get_replication(reader).store_placed_objects(TENANT, objects).await.unwrap();
+    let disk = cluster.get_node(new_holder).disk.clone();
+    let synced_state = disk.take_snapshot();
+    disk.set_sync_latency(Duration::from_secs(3600));
+    stop_nodes(&cluster, &nodes[..1]);
+    sleep(5 * GRACE_PERIOD).await;
+    cluster.confirm_placement(reader).await;
+
+    stop_nodes(&cluster, &nodes[1..3]);
+    cluster.crash_node(new_holder);
+    disk.roll_back(&synced_state);
+    disk.set_sync_latency(Duration::ZERO);
+    cluster.restart_node(new_holder);
+    assert_ne!(locate_object(&cluster, reader, hash).await, NOT_FOUND);
+}
+
+/// Each character of `domains` is the failure domain of one node.
+async fn start_with_domains(domains: &str) -> TestCluster {
+    let cluster = TestCluster::start(domains.len() as u32);
+    cluster.update_members(|members| {
+        members.iter_mut().zip(domains.chars()).for_each(|(m, name)| m.failure_domain = name.into())
+    });
+    cluster.wait_until_confirmed(0).await;
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_minority_of_full_nodes_stops_no_upload_with_uneven_domains() {
+    for (domains, full_nodes) in [
+        ("aaabc", 3..5),
+        ("aaaabbc", 4..7),
+        ("aaabbbc", 4..7),
+        ("aaaaaaaaaaaabbcc", 12..16),
+        ("aaaaaaaaabbbbbbbbbbc", 11..20),
+    ] {
+        let cluster = start_with_domains(domains).await;
+        // That leaves space for records, but for none of the objects.
+        full_nodes.for_each(|node| cluster.get_node(node).disk.set_capacity(Some(400_000)));
+        let create_object = |seed| (create_blob(seed, 400_000), create_key(seed).get_prefix());
+        let objects = (0..20).map(create_object).collect();
+        let result = cluster.get_replication(0).store_placed_objects(TENANT, objects).await;
+        assert!(result.is_ok(), "domains = {domains}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_minority_domain_prevents_no_proof_beside_a_domain_of_one_node() {
+    for (domains, is_restarted) in [("aaabbbc", true), ("aaaaaaaaaaaaaaaaaaaaaaaaabbbbbbc", false)]
+    {
+        let mut cluster = start_with_domains(domains).await;
+        let replication = cluster.get_replication(0);
+        replication.store_placed_objects(TENANT, create_placed_blobs(0..200)).await.unwrap();
+        let list_nodes = |name| Vec::from_iter(domains.match_indices(name).map(|(n, _)| n as u32));
+        if is_restarted {
+            stop_nodes(&cluster, &list_nodes('c'));
+            start_nodes(&mut cluster, &list_nodes('c'));
+        }
+        stop_nodes(&cluster, &list_nodes('b'));
+        assert_eq!(count_unavailable_hashes(&cluster).await, 0, "domains = {domains}");
+        cluster.wait_until_confirmed(0).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_domain_that_becomes_a_minority_counts_only_after_its_records_are_spread() {
+    for is_repaired in [false, true] {
+        let mut cluster = start_with_domains("bcaaa").await;
+        (0..2).for_each(|node| cluster.crash_node(node));
+        let objects = create_placed_blobs(0..50);
+        cluster.get_replication(2).store_placed_objects(TENANT, objects.clone()).await.unwrap();
+        (0..2).for_each(|node| cluster.restart_node(node));
+        (0..2).for_each(|_| _ = cluster.add_node());
+        if is_repaired {
+            cluster.wait_until_confirmed(0).await;
+        }
+        stop_nodes(&cluster, &[2, 3, 4]);
+        for hash in list_hashes(&objects) {
+            let expected = if is_repaired { Ok(()) } else { UNAVAILABLE };
+            assert_eq!(locate_object(&cluster, 0, hash).await, expected);
+        }
     }
 }
