@@ -9,6 +9,7 @@ from typing import Literal, TypeAlias, TypedDict, Unpack
 
 from hashfold import _native
 from hashfold.errors import InvalidInputError
+from hashfold.graph_output import commit_graph_file
 
 StrPath: TypeAlias = str | os.PathLike[str]
 
@@ -231,12 +232,12 @@ class Graph:
                 # No step names this line, which only uploads the file.
                 upload_name = f'{name[:-1]} (upload of {hashes[definition]})"'
                 definitions[upload_name] = definition
+        blob_directory, blobs = path.parent / f"{path.name}.blobs", {}
         for hash, (node, contents) in self._blobs.items():
-            relative_path = f"{path.name}.blobs/{hash}"
-            (path.parent / relative_path).parent.mkdir(exist_ok=True)
-            (path.parent / relative_path).write_bytes(contents)
+            blobs[hash] = contents
+            relative_path = f"{blob_directory.name}/{hash}"
             definitions[node._quoted_name] = f'"file":{quote_string(relative_path)}'
-        path.write_bytes(self._encode_lines(definitions))
+        commit_graph_file(path, self._encode_lines(definitions), blob_directory, blobs)
 
     def _encode_lines(self, definitions: dict[str, str]) -> bytes:
         ends = {True: ',"output":true}\n', False: "}\n"}

@@ -1,6 +1,8 @@
 """Each local write is one call of the commit routine, whose own tests stop it at every step."""
 
 import io
+import itertools
+import json
 import mmap
 import os
 import subprocess
@@ -140,3 +142,46 @@ def test_several_files_are_one_commit(
     xr.save_mfdataset([lazy] * 2, paths)
     [call] = commit_outputs.call_args_list
     assert [target for _, target in call.args[0]] == paths
+
+
+@pytest.mark.parametrize("failed_commit_index", [0, 1])
+def test_failed_graph_write_keeps_earlier_graph(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, failed_commit_index: int
+) -> None:
+    graph, path, commit_outputs = hashfold.Graph(), tmp_path / "graph", _native.commit_outputs
+    graph.add_bytes(b"earlier")
+    graph.write_file(path)
+    earlier_files, commit_indexes = read_files(tmp_path), itertools.count()
+
+    def fail_one_commit(*args: Any) -> Any:
+        if next(commit_indexes) == failed_commit_index:
+            raise OSError("injected failure")
+        return commit_outputs(*args)
+
+    monkeypatch.setattr(_native, "commit_outputs", fail_one_commit)
+    graph.add_bytes(b"new")
+    with pytest.raises(OSError, match="injected"):
+        graph.write_file(path)
+    assert read_files(tmp_path).items() >= earlier_files.items()
+    graph.write_file(path)
+    blob_paths = [tmp_path / json.loads(line)["file"] for line in path.read_text().splitlines()]
+    assert [blob_path.read_text() for blob_path in blob_paths] == ["earlier", "new"]
+    assert sorted(tmp_path.iterdir()) == [path, tmp_path / "graph.blobs"]
+
+
+def test_graph_is_written_to_open_descriptors(tmp_path: Path) -> None:
+    graph = hashfold.Graph()
+    graph.add_file(__file__)
+    graph.write_file(tmp_path / "graph")
+    expected = (tmp_path / "graph").read_bytes()
+    with tempfile.NamedTemporaryFile(dir=tmp_path) as file:
+        graph.write_file(file.name)
+        assert file.read() == expected
+    with tempfile.TemporaryFile(dir=tmp_path) as unlinked_file:
+        graph.write_file(f"/dev/fd/{unlinked_file.fileno()}")
+        assert unlinked_file.read() == expected
+    read_descriptor, write_descriptor = os.pipe()
+    graph.write_file(f"/dev/fd/{write_descriptor}")
+    os.close(write_descriptor)
+    with os.fdopen(read_descriptor, "rb") as pipe:
+        assert pipe.read() == expected
