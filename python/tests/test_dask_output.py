@@ -2,12 +2,17 @@
 
 import contextvars
 import gc
+import os
+import shutil
 import subprocess
 import sys
+import tempfile
 import threading
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
+from unittest.mock import Mock
 
 import dask
 import distributed
@@ -16,6 +21,9 @@ import numpy as np
 import pytest
 import test_output
 import xarray as xr
+from hashfold import _native
+from hashfold.arrays.output import group_commit
+from hashfold.arrays.output.process_locks import lock_name
 from test_output import CHUNK_ENCODING, SERIES, load_store, read_files
 
 pytestmark = [pytest.mark.usefixtures("cluster"), pytest.mark.filterwarnings("ignore")]
@@ -281,3 +289,90 @@ for mode in (0o700, 0o500):
     os.setuid(os.getuid() or 65534)
 """
     subprocess.run([sys.executable, "-c", source, method], check=True)
+
+
+@pytest.mark.parametrize("mode", ["w", "r+"])
+def test_failed_deferred_write_keeps_symbolic_link_targets(
+    lazy: xr.Dataset, tmp_path: Path, mode: Any
+) -> None:
+    SERIES.to_zarr(path := tmp_path / "output", encoding=CHUNK_ENCODING)
+    (path / "tas/c/0/0").rename(tmp_path / "chunk")
+    (path / "pr").rename(tmp_path / "array")
+    link_targets = {
+        "tas/c/0/0": "../../../../chunk",
+        "pr": "../array/",
+        "dangling": "./absent",
+        "absolute": str(path / "zarr.json"),
+    }
+    for name, link_target in link_targets.items():
+        (path / name).symlink_to(link_target)
+    mixed = replace_blocks(create_mixed_dataset(lazy), lambda _: 1 // 0)
+    with pytest.raises(ZeroDivisionError):
+        mixed.to_zarr(path, mode=mode, compute=False).compute()
+    assert {name: os.readlink(path / name) for name in link_targets} == link_targets
+    xr.testing.assert_equal(load_store(path), SERIES)
+
+
+@pytest.mark.usefixtures("scheduler")
+@pytest.mark.parametrize("engine", ["netcdf4", "h5netcdf"])
+def test_deferred_tree_is_stored(lazy: xr.Dataset, tmp_path: Path, engine: Any) -> None:
+    tree = xr.DataTree.from_dict(dict.fromkeys(["/", "night"], create_mixed_dataset(lazy)))
+    tree.to_netcdf(path := tmp_path / "output", engine=engine, compute=False).compute()
+    expected = xr.DataTree.from_dict(dict.fromkeys(["/", "night"], SERIES + 1))
+    xr.testing.assert_equal(xr.load_datatree(path), expected)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the restored link stays absolute")
+def test_failed_deferred_write_keeps_a_relative_link_on_another_file_system(
+    lazy: xr.Dataset, tmp_path: Path
+) -> None:
+    SERIES.to_zarr(path := tmp_path / "output", encoding=CHUNK_ENCODING)
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
+        (path / "tas").symlink_to(shutil.move(path / "tas", directory))
+        (link := path / "tas/c/0/0").rename(f"{directory}/chunk")
+        link.symlink_to("../../../chunk")
+        mixed = replace_blocks(create_mixed_dataset(lazy), lambda _: 1 // 0)
+        with pytest.raises(ZeroDivisionError):
+            mixed.to_zarr(path, mode="r+", compute=False).compute()
+        assert os.readlink(link) == "../../../chunk"
+
+
+@pytest.mark.parametrize(
+    ("scenario", "expected_batch_sizes", "expected_failures"),
+    [
+        ("disjoint", [3], []),
+        ("shared chunk", [2, 1], []),
+        ("conflict", [2], [0]),
+        ("disk error", [3], [0, 1, 2]),
+    ],
+)
+def test_concurrent_deferred_regions_share_a_commit(
+    lazy: xr.Dataset,
+    tmp_path: Path,
+    monkeypatch: pytest.MonkeyPatch,
+    scenario: str,
+    expected_batch_sizes: list[int],
+    expected_failures: list[int],
+) -> None:
+    SERIES.to_zarr(path := tmp_path / "output", encoding=CHUNK_ENCODING)
+    starts = (0, 2, 2) if scenario == "shared chunk" else (0, 2, 4)
+    parts = [create_mixed_dataset(lazy, slice(start, start + 2)) for start in starts]
+    # `optimize` withdraws the templates.
+    writes = dask.base.optimize(
+        *(part.to_zarr(path, region="auto", compute=False) for part in parts)
+    )
+    if scenario == "conflict":
+        SERIES.isel(time=slice(2)).to_zarr(path, region="auto")
+    barrier = threading.Barrier(len(writes), timeout=60)
+    monkeypatch.setattr(group_commit, "lock_name", lambda key: (barrier.wait(), lock_name(key))[1])
+    error = OSError("injected failure") if scenario == "disk error" else None
+    commit_outputs = Mock(wraps=_native.commit_outputs, side_effect=error)
+    monkeypatch.setattr(_native, "commit_outputs", commit_outputs)
+    with ThreadPoolExecutor(len(writes)) as pool:
+        futures = [pool.submit(write.compute) for write in writes]
+    assert [index for index, item in enumerate(futures) if item.exception()] == expected_failures
+    assert [len(call.args[0]) for call in commit_outputs.call_args_list] == expected_batch_sizes
+    is_written = xr.zeros_like(SERIES.time, dtype=bool)
+    for index, start in enumerate(starts):
+        is_written[start : start + 2] = index not in expected_failures
+    xr.testing.assert_equal(load_store(path), SERIES + is_written)

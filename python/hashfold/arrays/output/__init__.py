@@ -4,5 +4,6 @@
 - `value_hooks` checks the values and labels, by `appending`, `encodings` and `relabeling`;
 - `zarr_hooks` and `zarr_output` write the arrays to a `staged_store`, which is a
   `staged_directory` or a `staged_object_store`;
-- `staged_files` and `local_zarr` commit local outputs, and `deferred_writes` those of Dask.
+- `staged_files` and `local_zarr` commit local outputs, and `deferred_writes` those of Dask;
+- `group_commit` merges concurrent commits to one store.
 """

@@ -13,7 +13,7 @@ import json
 import os
 import sys
 import weakref
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection, Iterator, Mapping
 from concurrent.futures import CancelledError
 from pathlib import Path
 from typing import Any
@@ -73,6 +73,33 @@ def check_replaced_paths(directory: Path) -> None:
             )
 
 
+def list_relative_links(entry: Path | os.DirEntry[str]) -> Iterator[tuple[Path, str]]:
+    """Yields the path and target of each relative symbolic link at or below `entry`."""
+    if entry.is_symlink():
+        if not os.path.isabs(link_target := os.readlink(entry)):
+            yield Path(entry), link_target
+    elif entry.is_dir():
+        with os.scandir(entry) as children:
+            for child in children:
+                if not child.name.startswith(INTERNAL_PREFIXES):
+                    yield from list_relative_links(child)
+
+
+def restore_relative_links(link_targets: Mapping[Path, str], staging_directory: Path) -> None:
+    """Replaces the absolute links of a committed backup by the equivalent `link_targets`.
+
+    They must be absolute during the commit, in which readers follow them from another directory.
+    """
+    for index, (path, link_target) in enumerate(link_targets.items()):
+        # After an error, the absolute link still resolves to the same file.
+        with contextlib.suppress(OSError):
+            if os.readlink(path) == os.path.join(path.parent, link_target):
+                # ext4 would clear the replaced inode while a reader follows it.
+                os.link(path, staging_directory / f"absolute-{index}", follow_symlinks=False)
+                os.symlink(link_target, staged_link := staging_directory / f"relative-{index}")
+                staged_link.replace(path)
+
+
 class EarlierOutput:
     """Keeps the `changed_paths` of the output `root`, which a template is about to replace.
 
@@ -92,6 +119,9 @@ class EarlierOutput:
             copy.parent.mkdir(parents=True, exist_ok=True)
             if os.path.lexists(path):
                 _native.link_tree(path, copy)
+        self._link_targets = dict(
+            link for path in changed_paths for link in list_relative_links(path)
+        )
         self._versions: dict[Path, dict[str, str]] = {}
 
     def record_template(self, paths: Collection[Path]) -> None:
@@ -106,7 +136,9 @@ class EarlierOutput:
             if any(read_versions(path) != expected for path, expected in self._versions.items()):
                 return False
             if self._copies:
-                _native.commit_outputs([(self._copy, self._root)], self._copies, []).close()
+                outputs = [(self._copy, self._root)]
+                with contextlib.closing(_native.commit_outputs(outputs, self._copies, [])):
+                    restore_relative_links(self._link_targets, self._copy.parent)
             return True
 
 

@@ -134,6 +134,14 @@ def write_netcdf(original: Original, item: Any, /, *args: Any, **options: Any) -
     return create_result(options, None)
 
 
+@install_hook("delayed_close_after_writes", writers)
+def close_deferred_store(original: Original, writes: Any, store: Any) -> Any:
+    """xarray reopens a `DataTree`'s file to sync it, and HDF5's lock then excludes the workers."""
+    if is_staged.get() and getattr(store, "autoclose", False):
+        store.close()
+    return original(writes, store)
+
+
 @install_hook("save_mfdataset", xr)
 def write_netcdf_files(original: Original, datasets: Any, *args: Any, **options: Any) -> Any:
     if not any(isinstance(item, xr.Dataset) and has_results(item) for item in datasets):

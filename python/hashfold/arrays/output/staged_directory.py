@@ -26,6 +26,7 @@ from hashfold.arrays.output.deferred_writes import (
     record_replaced_paths,
     wait_for_submitted_writes,
 )
+from hashfold.arrays.output.group_commit import StoreChanges, commit_in_group, commit_store_changes
 from hashfold.arrays.output.staged_store import (
     METADATA_NAMES,
     StagedStore,
@@ -34,7 +35,6 @@ from hashfold.arrays.output.staged_store import (
     is_metadata,
     is_under,
     list_prefixes,
-    rank_key,
 )
 from hashfold.arrays.output.staging import lock_output, remove_staging_directory
 from hashfold.errors import ConcurrentWriteError, HashfoldError
@@ -90,9 +90,12 @@ class StagedDirectory(StagedStore):
     @contextlib.contextmanager
     def _acquire_lock(self) -> Iterator[None]:
         with lock_output(self._root):
-            self.target = self._open_target()
-            self.check_encodings()
+            self._reopen_target()
             yield
+
+    def _reopen_target(self) -> None:
+        self.target = self._open_target()
+        self.check_encodings()
 
     def _read_encoding(self, path: str) -> str | None:
         documents = []
@@ -162,7 +165,7 @@ class StagedDirectory(StagedStore):
         removed_keys = self._cleared_prefixes | self._deleted_keys
         return new_nodes | {key for key in removed_keys if os.path.lexists(self._root / key)}
 
-    def _commit_directory(self, source: Path) -> _native.Guard:
+    def _describe_changes(self, source: Path) -> StoreChanges:
         keys = list_keys(source)
         for key in self._staged_keys - keys:
             raise HashfoldError(f"{self._staged.root / key} was deleted during the write")
@@ -176,11 +179,10 @@ class StagedDirectory(StagedStore):
             for name in METADATA_NAMES
             if os.path.exists(f"{self._root}/{prefix}/{name}")
         }
-        return _native.commit_outputs(
-            [(source, self._root)],
-            [source / key for key in replaced_keys],
-            [self._root / key for key in sorted(metadata_keys, key=rank_key, reverse=True)],
-        )
+        return StoreChanges(source, replaced_keys, metadata_keys)
+
+    def _commit_directory(self, source: Path) -> _native.Guard:
+        return commit_store_changes(self._root, self._describe_changes(source))
 
     def commit_changes(self) -> None:
         self._retired_entries = self._commit_directory(self._staged.root)
@@ -241,15 +243,22 @@ class StagedDirectory(StagedStore):
                 paths = [self._root / key for key in keys | self._cleared_prefixes]
                 record_replaced_paths(self._directory, paths)
 
+    def _prepare_deferred_changes(self) -> StoreChanges:
+        self._reopen_target()
+        check_replaced_paths(self._directory)
+        self.merge_metadata()
+        self.check_fixed_arrays()
+        self.check_updated_chunks()
+        return self._describe_changes(self._staged.root)
+
     def _commit_deferred_writes(self) -> None:
         self._check_directory()
         self.load_worker_changes()
-        with self._acquire_lock():
-            check_replaced_paths(self._directory)
-            self.merge_metadata()
-            self.check_fixed_arrays()
-            self.check_updated_chunks()
-            self._retired_entries = self._commit_directory(self._staged.root)
+        stores_only_chunks = not (
+            self._deleted_keys or self._cleared_prefixes or any(map(is_metadata, self._staged_keys))
+        )
+        chunk_keys = self._staged_keys if stores_only_chunks else None
+        commit_in_group(self._root, self._prepare_deferred_changes, chunk_keys)
         self.remove_directory()
 
     def defer_commit(self, writes: Any, is_region: bool) -> Any:
