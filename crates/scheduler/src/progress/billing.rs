@@ -26,6 +26,7 @@ impl Billing {
             let unpaid_count =
                 dependencies.topology.order().len().saturating_sub(self.paid_step_count as usize);
             self.ledger = Ledger::new(dependencies.context.budget, seed, 2 * unpaid_count);
+            self.ledger.has_whole_costs = dependencies.context.requires_whole_costs;
             self.ledger.open_blocks(dependencies.steps.len())
         });
     }
