@@ -22,7 +22,7 @@ pub struct WaivedTotals {
     pub price: u64,
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Bill {
     pub execution_count: u64,
     pub price: u64,

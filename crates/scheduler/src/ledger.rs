@@ -516,6 +516,10 @@ impl Ledger {
         self.payment_count
     }
 
+    pub(crate) fn waived(&self) -> WaivedTotals {
+        self.waived
+    }
+
     pub fn earlier_bill(&self) -> &Bill {
         &self.earlier_bill
     }
