@@ -107,3 +107,18 @@ commits use. Every output was correct, and all ranges overlap.
 | `audit`, next night's upload of 21 MB, s | 0.127 (0.121 to 0.132) | 0.134 (0.125 to 0.138) | +5.5% | yes |
 | `latency`, p50, ms | 5.51 (5.24 to 6.62) | 5.76 (5.26 to 6.00) | +4.5% | yes |
 | `latency`, p99, ms | 10.54 (9.13 to 12.42) | 8.38 (7.37 to 12.82) | -20.5% | yes |
+
+0d7c7c6 has later fixes, and was timed for nine rounds, with the seeds 7402 to 7410.
+
+| case | c489607 | 0d7c7c6 | change | ranges overlap |
+| --- | --- | --- | --- | --- |
+| `audit`, first run, s | 1.489 (1.449 to 1.654) | 1.548 (1.412 to 1.649) | +4.0% | yes |
+| `audit`, unchanged, s | 0.098 (0.087 to 0.110) | 0.105 (0.095 to 0.111) | +7.1% | yes |
+| `audit`, next night, s | 0.233 (0.216 to 0.276) | 0.217 (0.206 to 0.243) | -6.9% | yes |
+| `audit`, upload of 1.1 GB, s | 3.434 (3.185 to 3.576) | 3.544 (3.246 to 3.678) | +3.2% | yes |
+| `audit`, next night's upload of 21 MB, s | 0.137 (0.129 to 0.190) | 0.141 (0.127 to 0.201) | +2.9% | yes |
+| `latency`, p50, ms | 5.74 (5.47 to 6.27) | 5.85 (5.04 to 6.35) | +1.9% | yes |
+| `latency`, p99, ms | 9.99 (7.31 to 13.25) | 8.72 (6.36 to 14.74) | -12.7% | yes |
+
+Two medians are over 5% higher, each in only one of the two measurements: the next night's upload and the unchanged graph. An upload
+now reads its blobs' records once more, which may explain the first. Neither was profiled.
