@@ -24,3 +24,6 @@ A review of those fixes found four more faults.
 The first guess was that the float casts need a wasm64 runtime, because libraries deliberately cast NaN. That rules out only NumPy's
 `same_value` branch, which also refuses fractions. The check instead refuses just the values that fit in `int64` and not in 32 bits,
 since every other cast is either equal to the client's or undefined there too. The cases are in `python/tests/numeric_cases.py`.
+
+Together, these four fixes leave `x.max()` at 33 credits. 200 calls of `linregress` went from 807 to 808, and 200 of `np.quantile`,
+which adds indexes, from 149 to 160. The libraries' own tests did not run again.
