@@ -480,10 +480,11 @@ impl Ledger {
         self.is_exhausted || self.budget.is_some_and(|budget| total > budget)
     }
 
-    /// Whether settling the statements would take the job's price beyond its budget. That happens if
-    /// a payment of an earlier run commits after this ledger has claimed keys.
+    /// Whether settling the statements would take the job's charged and waived executions beyond its
+    /// budget. That happens if a payment of an earlier run commits after this ledger has claimed keys.
     pub fn is_overdrawn(&self) -> bool {
-        self.price > 0 && self.budget.is_some_and(|budget| self.price() > budget)
+        (self.price > 0 || self.waived.price > 0)
+            && self.budget.is_some_and(|budget| self.compute_spent_price() > budget)
     }
 
     /// Whether the step is paid for once the job's statements are settled.
@@ -545,6 +546,27 @@ mod tests {
         let cost = Some(Cost::new(Some(execution), children));
         let charges = vec![Charge::Reduction { key, cost }];
         ledger.add_spending(Spending { charges, aborted_price: 0 });
+    }
+
+    #[test]
+    fn late_payment_overdraws_a_budget_through_waived_executions() {
+        let waived = WaivedTotals { execution_count: 1, price: 1 };
+        let bills = [Bill { price: 1, ..Bill::default() }, Bill { waived, ..Bill::default() }];
+        for (budget, is_waived) in [(1, false), (1, true), (2, false), (2, true)] {
+            for bill in &bills {
+                let mut ledger = Ledger { budget: Some(budget), ..Ledger::default() };
+                let mut execution =
+                    PricedExecution { procedure_prefix: 1, usage: Default::default() };
+                execution.usage.fuel = 1;
+                ledger.add_claimed_key(PARENT_KEY, execution, 0);
+                assert_eq!(ledger.price(), 1);
+                if is_waived {
+                    ledger.handle_statuses(vec![(PARENT_KEY, PaymentStatus::Unknown)]);
+                }
+                ledger.renew_statements((1, bill.clone()), |_| None);
+                assert_eq!(ledger.is_overdrawn(), budget == 1, "is_waived = {is_waived}, {bill:?}");
+            }
+        }
     }
 
     #[test]
