@@ -64,3 +64,10 @@ The independent tests saw these once, or found them by reading. Each needs a scr
 
 The sweep, the scrub and the expiry of packs in real time; the rate limit; real systemd; S3 over HTTPS; users' functions while nodes
 fail; and churn and single cut links in clusters of over 128 nodes.
+
+## Under churn and overload
+
+- Four independent histories under churn had 41 uncharged executions. Those that were inspected had been waived, but it was not
+  verified for each that three nodes were unrepaired. The checkers accept any declared waiver in a run with such an outage.
+- `promises_hold_while_every_disk_is_replaced_by_the_runbook` failed once at a load average near 400 on 32 cores. Its audit passed its
+  deadline before every step was answered, so no exact bill was compared. It had no wrong answer. The delay was not traced.
