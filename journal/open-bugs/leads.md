@@ -74,3 +74,5 @@ fail; and churn and single cut links in clusters of over 128 nodes.
 - `a_node_that_corrupts_outputs_is_detected` failed in a run of `.ci/run` on `b724004`: a tenant still stored 14,768 bytes two minutes
   after it had removed everything. The failure is intermittent, and its cause and first commit are unknown. A review's write that
   races with the release is a guess.
+  It failed in 2 of 11 runs there, in none of 11 on `a290909`, and not in single runs on `306a08e` and `79282f0`. The commits from
+  `79282f0` to `bd623a7` are reverted until the cause is known. `6215b71`, which stays, and `9917c23` changed retention in between.

@@ -95,13 +95,7 @@ impl Storage {
         };
         hashes.retain(|hash| losses.was_lost(hash.get_prefix()));
         let deleted_hashes = self.replication.find_deleted_objects(tenant, &hashes).await;
-        // A deletion of store format 1 has no tombstone. A row that cannot be read proves no absence.
-        let may_be_regranted = |hash: Hash| {
-            self.control.read_tombstone(tenant, hash) != Ok(0)
-                && !matches!(self.control.read_unsuperseded_tombstone(tenant, hash), Ok(Some(_)))
-        };
-        hashes.retain(|hash| !deleted_hashes.contains(hash) || may_be_regranted(*hash));
-        Set::from_iter(hashes)
+        hashes.into_iter().filter(|hash| !deleted_hashes.contains(hash)).collect()
     }
 
     /// Locates objects of `tenant`, first restoring those whose record or replicas are unreachable.
