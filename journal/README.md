@@ -28,6 +28,7 @@ Start with [the main design decisions](design.md). [Assumptions](assumptions.md)
 - [Surveys](surveys.md): finding lost values before planning again.
 - [Placement by resources](placement-by-resources.md): advertised memory and disk, and what fills a disk.
 - [The parts of a run](progress-parts.md): splitting `Progress` by concern.
+- [Partitions of a run](partitions.md): imports, messages between owners, and seals.
 - [Typed aborts](typed-aborts.md): reasons instead of messages.
 - [Small caches and faults](small-caches-and-faults.md): what each adds to a job, measured.
 - [The overhead of a step](step-overhead.md), and of [a small job](small-jobs.md).

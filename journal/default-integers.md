@@ -52,7 +52,7 @@ functions, differed in an earlier pass that was not repeated. A dozen files ran 
 ## Limits
 
 A compiled loop that multiplies `intp` values still has 32 bits, and so has an index array that the user's code reads from an
-attribute, until it enters a call, a sum or a product. A Cython function that `narrowing.py` lacks raises an error.
+attribute. Storing a larger integer or [float](bugs/index-type-reaches-functions.md) in it fails the step. A Cython function that `narrowing.py` lacks raises an error.
 
 ## Cost
 

@@ -121,3 +121,55 @@ A second comparison, in milliseconds, of three alternating runs under a load ave
 
 The 5,000 files took 261 and 369 ms in an earlier comparison, so `syncfs` probably waited for other programs here. A deferred region has
 three commits, and had none. A fifth of its profile was the parsing of array metadata for the check of encodings, which is now cached.
+
+## Deferred regions
+
+The benchmark writes 60 regions with `compute=False`, each with one chunk from memory and one from Dask, and computes them together. It runs no job.
+Each region has three commits: the template, its withdrawal and the last task. They have 2, 2 and 5 sequential rounds of `fsync`, all under the store's lock.
+
+| disk | total, s | in the 180 commits, s |
+| --- | --- | --- |
+| ext4, `fsync` of 100 ms at the start | 28.5 | 23.0 |
+| ext4, `fsync` of 2 ms | 8.1 | 1.4 |
+| tmpfs, with the profiler | 6.1 | 0.8 |
+
+So `fsync` is the bottleneck on a busy disk, and otherwise the CPU is. The wait for readers was a wrong guess: its 2.5 s are spread over Dask's threads,
+outside the lock. Two changes followed.
+
+- **Group commit.** The last task that gets the lock also commits the waiting ones of its process, if they store only chunks and those are disjoint. Each
+  keeps its own conflict checks, and returns after the sync. The 60 last commits became 4 to 8.
+- **Reusing the thread pool.** Each region started 8 pools of 16 threads. Linking one file took 5.3 ms of CPU time with its pool. One idle pool is now kept.
+  A shared pool could deadlock, since a commit may wait for another's journal lock.
+
+Seconds, in three alternating runs under a load average of 32 to 91, with an `fsync` of 1 to 6 ms. Only `c489607` is a release build.
+
+| version | total | of that, `dask.compute` | CPU time |
+| --- | --- | --- | --- |
+| `c489607` | 1.6, 2.2, 2.5 | 0.6, 0.7, 0.8 | 1.3, 1.1, 1.4 |
+| Before | 8.0, 13.9, 12.0 | 4.0, 6.1, 5.2 | 6.5, 6.2, 6.4 |
+| Group commit | 7.4, 9.2, 12.9 | 3.2, 3.2, 4.3 | 5.3, 5.0, 5.3 |
+| Also the reused pool | 6.6, 7.0, 7.4 | 3.0, 3.2, 2.4 | 3.6, 3.5, 3.6 |
+
+That is still three times `c489607`, which neither staged nor synced these writes. The rest is spread over 125 commits, 180 staging directories and
+the checks of labels and encodings. These options were not built:
+
+| option | reason |
+| --- | --- |
+| No `fsync` for a template or its withdrawal | A power loss could leave empty chunks, or half of a region. |
+| One withdrawal for all regions | Dask notifies each collection separately, and does not say which is the last. |
+| Withdrawing at the first chunk write | A task that fails earlier would leave the template. |
+| Copying the template inside the write's own staging directory | It would save one directory of three, but Python would remove a large one in a single thread. |
+
+## Symbolic links in backups
+
+A backup's links are absolute, because readers follow them from the journal during a link switch. Restoring it left them absolute, which breaks them once
+the store is moved. A verbatim backup would instead let a reader find a dangling link, and so the fill value. A failed commit now restores a second,
+verbatim link. A withdrawn template's links get their original targets after that commit, by renames that change no contents. They stay absolute after a
+crash between the two steps, and on another file system than the staging directory.
+
+## Graph files and trees
+
+`Graph.write_file` commits the blobs, and then the graph. Blobs are named by their hashes, so the first commit cannot change an earlier graph.
+
+`DataTree.to_netcdf(compute=False)` fails under `distributed` in xarray 2026.9 alone, with both engines. xarray closes the file and then reopens it to
+sync it, so the client keeps HDF5's lock. A hook closes it again for a write of results.

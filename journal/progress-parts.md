@@ -36,6 +36,4 @@ settlement, saved 10, and copying edges with `from_slice` 17. CPU times varied b
 
 ## Adding an import
 
-An import is a new `Role`, and its outcome a new `Provenance`. `find_remaining_work` and `charge_settled_step` match those exhaustively, so
-the compiler asks what to do with it. `set_outcome` and `settle_step(step, false)` release its consumers without a record.
-`copy_outcomes`, `add_check`, `queue_remaining_origins`, `count_memo_hits` and `withdraw_incomplete_blocks` must still learn to skip it.
+An import is a new `Role`. It needed no `Provenance`, because its settlement never reaches `Billing`. See [partitions](partitions.md).

@@ -46,6 +46,10 @@ A step without demands is matched by its key, and any other by its operation. Th
 which bounds what no graph shows. The test errs only toward a waiver. It runs once before the settlement, because workers claim most
 keys without the coordinator once the ring is stable again.
 
+At first, a job's counts had to show that it used no thunks, which they do only for a succeeded job with one coordinator. One failed
+job thus made its procedures free in the lost ranges. A payment now records, for each procedure, how many of its keys were steps of
+the graph. [Some cases remain](open-bugs/new-steps-stay-waived.md).
+
 ## The upgrade
 
 A pending provisional payment gets one search, and a refund of each key that was paid before, is unreachable or was lost. Refunding all

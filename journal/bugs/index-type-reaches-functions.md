@@ -12,7 +12,18 @@ In the runtime, one C type is both `np.int32` and `np.intp`. Comparing 185 new e
 | `prominence_data`, `construct_dist_matrix`, an `int32` output of a distance transform | SciPy refused the type. | `narrowing.py` |
 | `case np.int32():` | The rewritten pattern did not compile. | Patterns get another name instead of a call. |
 
-A float that is cast to the index type still saturates. Checking that cast would also fail the libraries' deliberate casts of NaN,
-so this needs a wasm64 runtime. The cases are in `python/tests/numeric_cases.py`.
+A review of those fixes found four more faults.
 
-The fixes raise the price of `x.max()` from 30 to 32 credits, and that of 200 calls of `linregress` from 825 to 838.
+| trigger | effect | fix in `functions/` |
+| --- | --- | --- |
+| A float that is cast or assigned to an index array's type | 3e9 became 2147483647. | `numpy_patches.py` checks the range in NumPy's 24 casts of floats to `long`. `full_like` widens its prototype. |
+| A type name such as `"uintp"` in a variable | The cast saturated. | Names are resolved when the call runs. |
+| `index + 10**9 + 10**9 + 10**9`, or a large `int32` addend | It wrapped, since only Python integers were compared with 2^30. | Both addends are compared, so a narrow sum cannot overflow. |
+| A positional `int32` for random integers | They had 8 bytes. | They stay narrow. |
+
+The first guess was that the float casts need a wasm64 runtime, because libraries deliberately cast NaN. That rules out only NumPy's
+`same_value` branch, which also refuses fractions. The check instead refuses just the values that fit in `int64` and not in 32 bits,
+since every other cast is either equal to the client's or undefined there too. The cases are in `python/tests/numeric_cases.py`.
+
+Together, these four fixes leave `x.max()` at 33 credits. 200 calls of `linregress` went from 807 to 808, and 200 of `np.quantile`,
+which adds indexes, from 149 to 160. The libraries' own tests did not run again.

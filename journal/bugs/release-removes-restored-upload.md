@@ -19,11 +19,13 @@ The independent test of [final removals](../final-removals.md).
 
 1. Such a grant may be an upload's. A release removes it only if a manifest lists it as no upload, which leaves
    [a leak without packs](../open-bugs/rebuilt-entry-outlives-its-job.md).
-2. An upload in a lost segment is also logged if a manifest lists it.
+2. An upload in a lost segment is also logged if a manifest lists it. At first only a sent blob got that check, so a release still
+   removed a rebuilt entry that the deletion of its tree had made an upload. The check is now in `log_uploads`, which every path calls.
 
 ## Test
 
-`crates/node/tests/cluster/maintenance/lost_grants.rs`: `a_release_keeps_an_upload_whose_record_was_rebuilt_from_a_result_tree` and
+`crates/node/tests/cluster/maintenance/lost_grants.rs`: `a_release_keeps_an_upload_whose_record_was_rebuilt_from_a_result_tree`,
+`a_release_keeps_a_rebuilt_entry_that_the_deletion_of_a_tree_made_an_upload` and
 `a_release_keeps_a_packed_input_that_was_uploaded_between_two_losses`.
 
 ## Cost

@@ -75,4 +75,4 @@ fail; and churn and single cut links in clusters of over 128 nodes.
   after it had removed everything. The failure is intermittent, and its cause and first commit are unknown. A review's write that
   races with the release is a guess.
   It failed in 2 of 11 runs there, in none of 11 on `a290909`, and not in single runs on `306a08e` and `79282f0`. The commits from
-  `79282f0` to `bd623a7` are reverted until the cause is known. `6215b71`, which stays, and `9917c23` changed retention in between.
+  `79282f0` to `bd623a7` were reverted for a while. `6215b71` and `9917c23` changed retention after `a290909`.

@@ -130,6 +130,24 @@ def measure_paths(values: Any) -> Any:
     return scipy.sparse.csgraph.construct_dist_matrix(graph, predecessors).sum()
 
 
+def find_peak_bases(values: Any) -> Any:
+    """The arrays in this dictionary have the runtime's index type."""
+    return scipy.signal.find_peaks(values, prominence=0)[1]
+
+
+def assign_to_indexes(values: Any, source: Any) -> Any:
+    indexes = find_peak_bases(values)["left_bases"]
+    indexes[: len(source)] = source
+    return indexes[0]
+
+
+def add_offsets_in_place(values: Any) -> Any:
+    indexes = find_peak_bases(values)["left_bases"]
+    for _ in range(3):
+        indexes += 10**9
+    return indexes[0]
+
+
 def sum_item_sizes(*values: Any) -> int:
     return sum(np.asarray(item).itemsize for item in values)
 
@@ -329,6 +347,21 @@ FUNCTIONS: dict[str, Callable[[Any], Any]] = {
     "int32 output array": measure_distances,
     "returned peak bases": measure_peaks,
     "returned predecessors": measure_paths,
+    "largest float index": lambda x: assign_to_indexes(x, np.array([2**31 - 0.5])),
+    "smallest float index": lambda x: assign_to_indexes(x, np.array([-(2**31) - 0.5])),
+    "undefined float indexes": lambda x: assign_to_indexes(x, np.array([7, np.nan, np.inf, 1e20])),
+    "type name in a variable": lambda x: sum(
+        float((x * 1e10).astype(name).max()) for name in ("intp", "uintp", "long")
+    ),
+    "repeated offsets": lambda x: (find_peak_bases(x)["left_bases"] + 10**9 + 10**9 + 10**9)[0],
+    "repeated scalar offsets": lambda x: next(map(np.argmax, [x])) - 10**9 - 10**9 - 10**9,
+    "int32 offset": lambda x: (find_peak_bases(x)["left_bases"] + np.int32(2**31 - 1))[-1],
+    "positional sample type": lambda x: np.random.default_rng(0).integers(0, 9, 2, "i4").itemsize,
+    "maxsize as a bound": lambda x: np.random.default_rng(0).integers(sys.maxsize),
+    "histogram of large floats": lambda x: np.histogram(x * 1e12, 9, (0, 1e11))[0].sum(),
+    "downcast of large floats": lambda x: pd.to_numeric(
+        pd.Series([3e9, 1.0]), downcast="integer"
+    ).sum(),
 }
 FAILING_FUNCTIONS: dict[str, Callable[[Any], Any]] = {
     "signature": lambda x: np.divmod((x * 1e12).astype("i8"), 1, signature="ll->ll")[0].max(),
@@ -338,4 +371,11 @@ FAILING_FUNCTIONS: dict[str, Callable[[Any], Any]] = {
     "put": lambda x: np.put(x, np.array([2**32 + 1]), 0),
     "at": lambda x: np.add.at(x, np.array([2**32 + 1]), 1),
     "repeat": lambda x: np.repeat(x[:1], np.array([2**32 + 1])).size,
+    "float64": lambda x: assign_to_indexes(x, np.array([2.0**31])),
+    "strided float64": lambda x: assign_to_indexes(x, np.full(6, -(2.0**31) - 1)[::2]),
+    "float32": lambda x: assign_to_indexes(x, np.full(9, 3e9, np.float32)),
+    "long double": lambda x: assign_to_indexes(x, np.full(9, 3e9, np.longdouble)),
+    "complex": lambda x: assign_to_indexes(x, np.full(9, 3e9, complex)),
+    "dtype of an index": lambda x: (x * 1e10).astype(find_peak_bases(x)["left_bases"].dtype)[1],
+    "offsets in place": add_offsets_in_place,
 }

@@ -376,3 +376,28 @@ def test_concurrent_deferred_regions_share_a_commit(
     for index, start in enumerate(starts):
         is_written[start : start + 2] = index not in expected_failures
     xr.testing.assert_equal(load_store(path), SERIES + is_written)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the batch shares the interrupt")
+def test_interrupt_of_a_shared_commit_fails_only_one_write(
+    lazy: xr.Dataset, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    SERIES.to_zarr(path := tmp_path / "output", encoding=CHUNK_ENCODING)
+    parts = [create_mixed_dataset(lazy, steps) for steps in (slice(2), slice(2, 6))]
+    writes = dask.base.optimize(
+        *(part.to_zarr(path, region="auto", compute=False) for part in parts)
+    )
+    barrier = threading.Barrier(len(writes), timeout=60)
+    monkeypatch.setattr(group_commit, "lock_name", lambda key: (barrier.wait(), lock_name(key))[1])
+    commit_outputs = _native.commit_outputs
+
+    def interrupt_commit(*args: Any) -> None:
+        # Python handles a SIGINT when the native call returns.
+        commit_outputs(*args).close()
+        raise KeyboardInterrupt
+
+    monkeypatch.setattr(_native, "commit_outputs", interrupt_commit)
+    with ThreadPoolExecutor(len(writes)) as pool:
+        futures = [pool.submit(write.compute) for write in writes]
+    xr.testing.assert_equal(load_store(path), SERIES + 1)
+    assert sum(future.exception() is not None for future in futures) == 1

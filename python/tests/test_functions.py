@@ -372,7 +372,6 @@ def test_legacy_sample_beyond_32_bits_fails(series: xr.DataArray) -> None:
 
 
 @needs_runtime
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the runtime's intp has 32 bits")
 def test_cast_to_the_type_of_a_nested_index_keeps_its_value(series: xr.DataArray) -> None:
     def fill_indexes(values: Any) -> Any:
         return np.full_like(scipy.signal.find_peaks(values, prominence=0)[1]["left_bases"], 3e9)[0]

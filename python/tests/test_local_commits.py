@@ -115,6 +115,20 @@ if os.fork():
     assert not list(tmp_path.iterdir())
 
 
+def test_forked_process_commits_after_its_parent(tmp_path: Path) -> None:
+    source = """
+import os, signal, sys, hashfold
+hashfold.Graph().write_file(f"{sys.argv[1]}/parent")
+if os.fork():
+    assert os.wait()[1] == 0
+else:
+    signal.alarm(60)
+    hashfold.Graph().write_file(f"{sys.argv[1]}/child")
+"""
+    subprocess.run([sys.executable, "-c", source, tmp_path], check=True)
+    assert sorted(path.name for path in tmp_path.iterdir()) == ["child", "parent"]
+
+
 @pytest.mark.parametrize("name", READERS)
 def test_reused_temporary_file_has_the_last_output_unless_it_is_in_use(
     lazy: xr.Dataset, tmp_path: Path, name: str

@@ -61,6 +61,8 @@ pub enum Value {
     FinishedStepCount(u64),
     /// An epoch in which a tenant uploaded a blob that a job had stored too.
     Upload(u64),
+    /// An epoch in which a tenant had stored a removed object again.
+    Regrant(u64),
 }
 
 /// Names a tenant's row with the [`Value`] of the same name.
@@ -73,6 +75,7 @@ pub enum RetentionKey {
     Pin(u64),
     Protection(u64),
     Upload(Hash),
+    Regrant(Hash),
 }
 
 impl RetentionKey {

@@ -94,6 +94,22 @@ impl Control {
         })
     }
 
+    /// The object's tombstone, unless it has none or an `AddRegrants` has followed it.
+    pub fn read_unsuperseded_tombstone(
+        &self,
+        tenant: TenantId,
+        hash: Hash,
+    ) -> Result<Option<u64>, ControlError> {
+        let tombstone = self.read_tombstone(tenant, hash)?;
+        if tombstone == 0 {
+            return Ok(None);
+        }
+        Ok(match self.read_row(RetentionKey::Regrant(hash).derive_key(tenant))? {
+            Some(Value::Regrant(epoch)) if epoch >= tombstone => None,
+            _ => Some(tombstone),
+        })
+    }
+
     /// Whether the tenant's first removal was a deletion of store format 1, which announced nothing.
     pub fn has_version_1_deletions(&self, tenant: TenantId) -> Result<bool, ControlError> {
         let key = RetentionKey::Removal(1).derive_key(tenant);

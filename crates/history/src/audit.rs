@@ -52,6 +52,7 @@ impl Recorder {
     /// exact only after every step has an answer.
     fn complete_bills(&self, tenant: usize, deadline: Instant) {
         self.send_requests(tenant, vec![Request::ListJobs], deadline);
+        self.send_requests(tenant, vec![Request::ListUsage], deadline);
         let workloads = self.list_complete_workloads(tenant);
         self.run_audit_clients(tenant, workloads, deadline, |session, workload| {
             self.define_workload(&workload);
@@ -68,6 +69,7 @@ impl Recorder {
     fn remove_everything(&self, tenant: usize, deadline: Instant) {
         self.run_audit_clients(tenant, vec![()], deadline, |session, ()| {
             let Reply::Jobs(bills) = session.send_request(&Request::ListJobs) else { return };
+            session.send_request(&Request::ListUsage);
             self.send_requests(
                 tenant,
                 bills.iter().map(|bill| Request::Release(bill.job)).collect(),

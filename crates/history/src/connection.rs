@@ -97,7 +97,7 @@ fn decode_reply(request: &Request, response: &hyper::Response<Bytes>) -> Result<
             Reply::Deleted(absent.map(|record| record.hash).collect())
         }
         Request::Release(_) => Reply::Released,
-        Request::ListJobs => Reply::Jobs(serde_json::from_slice(body)?),
+        Request::ListJobs | Request::ListUsage => Reply::Jobs(serde_json::from_slice(body)?),
         Request::MeasureStorage => {
             Reply::StoredBytes(serde_json::from_slice::<StorageRecord>(body)?.stored_bytes)
         }
@@ -135,7 +135,7 @@ impl Connection {
     /// Sends any request other than an upload or a submission.
     pub async fn send_request(&self, node: usize, request: &Request) -> Reply {
         let body = match request {
-            Request::ListJobs => return self.list_jobs(node).await,
+            Request::ListJobs | Request::ListUsage => return self.list_bills(node, request).await,
             Request::Lookup(hashes) => serde_json::to_vec(hashes).expect("hashes are JSON").into(),
             Request::Delete { hashes, .. } => binary::encode_hashes(hashes),
             _ => Bytes::new(),
@@ -143,12 +143,12 @@ impl Connection {
         self.send_http(node, request, body, "").await
     }
 
-    async fn list_jobs(&self, node: usize) -> Reply {
+    async fn list_bills(&self, node: usize, request: &Request) -> Reply {
         // A job that starts meanwhile shifts the pages, which repeats others.
         let mut bills = BTreeMap::new();
         for skip_count in (0..).step_by(JOBS_PER_PAGE) {
             let query = format!("skip={skip_count}&limit={JOBS_PER_PAGE}");
-            match self.send_http(node, &Request::ListJobs, Bytes::new(), &query).await {
+            match self.send_http(node, request, Bytes::new(), &query).await {
                 Reply::Jobs(page) if page.is_empty() => break,
                 Reply::Jobs(page) => bills.extend(page.into_iter().map(|bill| (bill.job, bill))),
                 reply => return reply,
@@ -182,7 +182,8 @@ impl Connection {
                 (Method::POST, format!("objects/delete?recursive={is_recursive}"))
             }
             Request::Release(job) => (Method::POST, format!("jobs/{job}/release")),
-            Request::ListJobs => (Method::GET, format!("usage?{query}")),
+            Request::ListJobs => (Method::GET, format!("jobs?{query}")),
+            Request::ListUsage => (Method::GET, format!("usage?{query}")),
             Request::MeasureStorage => (Method::GET, "storage".into()),
             Request::Lookup(_) => (Method::POST, "lookups".into()),
             Request::Evaluate(hash) => (Method::POST, format!("computations/{hash}/evaluate")),

@@ -125,6 +125,8 @@ pub enum Request {
     },
     Release(JobId),
     ListJobs,
+    /// Lists the same bills as `ListJobs`, with their waivers.
+    ListUsage,
     /// Follows the release of all jobs and the deletion of all uploads.
     MeasureStorage,
 }
@@ -276,6 +278,7 @@ impl History {
                 Request::Delete { .. } => "delete",
                 Request::Release(_) => "release",
                 Request::ListJobs => "jobs",
+                Request::ListUsage => "usage",
                 Request::MeasureStorage => "storage",
             };
             match event.reply {

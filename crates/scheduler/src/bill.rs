@@ -22,7 +22,7 @@ pub struct WaivedTotals {
     pub price: u64,
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Bill {
     pub execution_count: u64,
     pub price: u64,
@@ -30,6 +30,8 @@ pub struct Bill {
     pub waived: WaivedTotals,
     /// Totals by the prefix of the module's hash.
     pub procedures: BTreeMap<u64, ProcedureTotals>,
+    /// By the same prefix, how many executions are known to be steps of the job's graph, not thunks.
+    pub described_counts: BTreeMap<u64, u64>,
 }
 
 impl Bill {
@@ -49,6 +51,9 @@ impl Bill {
         self.waived.execution_count += other.waived.execution_count;
         self.waived.price += other.waived.price;
         other.procedures.iter().for_each(|(prefix, item)| self.add_item(*prefix, item));
+        for (prefix, count) in &other.described_counts {
+            *self.described_counts.entry(*prefix).or_default() += count;
+        }
     }
 
     fn add_item(&mut self, procedure_prefix: u64, item: &ProcedureTotals) {

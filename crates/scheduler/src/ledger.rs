@@ -92,6 +92,8 @@ enum Entry {
         statement_index: u32,
         execution: Option<PricedExecution>,
     },
+    /// Its cost is unreachable, so it is charged only if a report brings the cost.
+    Unpriced,
     /// Nothing is owed for it.
     Free,
 }
@@ -154,6 +156,8 @@ pub struct Ledger {
     /// They count toward the budget. A payment moves them to `earlier_bill`.
     waived: WaivedTotals,
     lacks_cost: bool,
+    /// The run reports the cost of each unpaid answer, so another run would find no further cost.
+    pub(crate) has_whole_costs: bool,
     aborted_price: u64,
 }
 
@@ -242,7 +246,9 @@ impl Ledger {
     /// key is read before it is claimed.
     fn add_key(&mut self, key: Hash, cost: Option<Cost>) -> usize {
         let (index, is_new) = self.open_entry(key);
-        if is_new {
+        if let Entry::Reading { reported_cost: reported_cost @ None } = &mut self.entries[index] {
+            *reported_cost = cost.map(Box::new);
+        } else if is_new || cost.is_some() && matches!(self.entries[index], Entry::Unpriced) {
             match cost.map(Box::new) {
                 Some(cost) if self.budget.is_none() => self.set_cost(index, cost),
                 reported_cost => {
@@ -277,8 +283,8 @@ impl Ledger {
                 (_, Some(cost)) => self.set_cost(index, cost),
                 (RecordedCost::Unpaid(cost), None) => self.set_cost(index, cost.into()),
                 (RecordedCost::Unreachable, None) => {
-                    self.lacks_cost = true;
-                    self.entries[index] = Entry::Free;
+                    self.lacks_cost = !self.has_whole_costs;
+                    self.entries[index] = Entry::Unpriced;
                 }
             }
         }
@@ -474,10 +480,11 @@ impl Ledger {
         self.is_exhausted || self.budget.is_some_and(|budget| total > budget)
     }
 
-    /// Whether settling the statements would take the job's price beyond its budget. That happens if
-    /// a payment of an earlier run commits after this ledger has claimed keys.
+    /// Whether settling the statements would take the job's charged and waived executions beyond its
+    /// budget. That happens if a payment of an earlier run commits after this ledger has claimed keys.
     pub fn is_overdrawn(&self) -> bool {
-        self.price > 0 && self.budget.is_some_and(|budget| self.price() > budget)
+        (self.price > 0 || self.waived.price > 0)
+            && self.budget.is_some_and(|budget| self.compute_spent_price() > budget)
     }
 
     /// Whether the step is paid for once the job's statements are settled.
@@ -510,6 +517,10 @@ impl Ledger {
         self.payment_count
     }
 
+    pub(crate) fn waived(&self) -> WaivedTotals {
+        self.waived
+    }
+
     pub fn earlier_bill(&self) -> &Bill {
         &self.earlier_bill
     }
@@ -520,5 +531,65 @@ impl Ledger {
         let executions = self.iterate_charges().filter_map(|(_, execution)| execution);
         executions.for_each(|execution| bill.add_execution(execution));
         bill
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PARENT_KEY: Hash = Hash([1; 32]);
+    const CHILD_KEY: Hash = Hash([2; 32]);
+
+    fn report_execution(ledger: &mut Ledger, key: Hash, children: Vec<Hash>) {
+        let execution = PricedExecution { procedure_prefix: 1, usage: Default::default() };
+        let cost = Some(Cost::new(Some(execution), children));
+        let charges = vec![Charge::Reduction { key, cost }];
+        ledger.add_spending(Spending { charges, aborted_price: 0 });
+    }
+
+    #[test]
+    fn late_payment_overdraws_a_budget_through_waived_executions() {
+        let waived = WaivedTotals { execution_count: 1, price: 1 };
+        let bills = [Bill { price: 1, ..Bill::default() }, Bill { waived, ..Bill::default() }];
+        for (budget, is_waived) in [(1, false), (1, true), (2, false), (2, true)] {
+            for bill in &bills {
+                let mut ledger = Ledger { budget: Some(budget), ..Ledger::default() };
+                let mut execution =
+                    PricedExecution { procedure_prefix: 1, usage: Default::default() };
+                execution.usage.fuel = 1;
+                ledger.add_claimed_key(PARENT_KEY, execution, 0);
+                assert_eq!(ledger.price(), 1);
+                if is_waived {
+                    ledger.handle_statuses(vec![(PARENT_KEY, PaymentStatus::Unknown)]);
+                }
+                ledger.renew_statements((1, bill.clone()), |_| None);
+                assert_eq!(ledger.is_overdrawn(), budget == 1, "is_waived = {is_waived}, {bill:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn unreachable_cost_repeats_a_job_only_once() {
+        for has_whole_costs in [false, true] {
+            let mut ledger = Ledger { has_whole_costs, ..Ledger::default() };
+            report_execution(&mut ledger, PARENT_KEY, vec![CHILD_KEY]);
+            ledger.handle_reads(vec![(CHILD_KEY, RecordedCost::Unreachable)]);
+            assert_eq!((ledger.lacks_cost(), ledger.execution_count()), (!has_whole_costs, 1));
+        }
+    }
+
+    #[test]
+    fn cost_that_is_reported_after_its_parent_is_charged() {
+        for is_read_first in [false, true] {
+            let mut ledger = Ledger { has_whole_costs: true, ..Ledger::default() };
+            report_execution(&mut ledger, PARENT_KEY, vec![CHILD_KEY]);
+            if is_read_first {
+                ledger.handle_reads(vec![(CHILD_KEY, RecordedCost::Unreachable)]);
+            }
+            report_execution(&mut ledger, CHILD_KEY, Vec::new());
+            ledger.handle_reads(vec![(CHILD_KEY, RecordedCost::Unreachable)]);
+            assert_eq!(ledger.execution_count(), 2, "is_read_first = {is_read_first}");
+        }
     }
 }

@@ -12,6 +12,7 @@ mod bill;
 mod dispatch;
 mod ledger;
 mod messages;
+mod partition;
 mod placement;
 mod planner;
 mod progress;
@@ -28,6 +29,11 @@ pub use messages::{
     AssignedStep, Assignment, Binding, ExecutionMode, FinishedStep, KnownValue, LazyLimits, Loan,
     MissingInput, Refusal, Report, Route, RunContext, RunId, StepReport, StepRequest, StepResult,
     TINY_VALUE_BYTES, ValueId, WorkerStatus,
+};
+pub use partition::{
+    Acknowledgement, DemandLevel, EntryWatermark, Epoch, Export, Import, JobSeal, OwnerEntry,
+    OwnerMessage, Partition, PartitionIndex, PartitionMap, PlannedStep, ROOT_PARTITION, Seal,
+    SealRejection, combine_seals,
 };
 pub use placement::{DiskShortage, WaitReason};
 pub use planner::{PlacementPolicy, Plan, Planner, PlanningState, WorkerCapacity};

@@ -30,7 +30,8 @@ PLATFORM_MEMBERS: dict[str, tuple[Any, Any]] = {
     "uint32": (np.uintp, np.uintc),
     "maxsize": (sys.maxsize, 2**63 - 1),
 }
-ARRAY_TYPES = (np.ndarray, np.generic, pd.Series, pd.Index, xr.DataArray, xr.Variable)
+NUMPY_TYPES = (np.ndarray, np.generic)
+ARRAY_TYPES = (*NUMPY_TYPES, pd.Series, pd.Index, xr.DataArray, xr.Variable)
 PRODUCT_NAMES = "multiply square power left_shift lcm matmul vecdot matvec vecmat"
 PRODUCT_UFUNCS = {getattr(np, name) for name in PRODUCT_NAMES.split()}
 SUM_UFUNCS = {np.add, np.subtract}
@@ -38,6 +39,7 @@ NUMPY_UFUNCS = {item for item in vars(np).values() if isinstance(item, np.ufunc)
 # No library adds so large an offset to an index, since no array of indexes has that length.
 MIN_WIDE_ADDEND = 2**30
 WIDENING_NAME, RESOLVER_NAME, GETATTR_NAME = "__widen_indexes__", "__resolve__", "__get_member__"
+DTYPE_RESOLVER_NAME = "__resolve_dtype__"
 # By function or method, the index of its positional parameter `dtype`.
 DTYPE_INDEXES = dict.fromkeys(["astype", "dtype", "iinfo", "to_numpy", "view"], 0)
 DTYPE_INDEXES |= dict.fromkeys(["array", "asarray", "asanyarray", "frombuffer", "fromiter"], 1)
@@ -48,6 +50,10 @@ def resolve_member(name: str, value: Any) -> Any:
     """The client's value of a module's member `name`, which is `value` in the runtime."""
     runtime_value, client_value = PLATFORM_MEMBERS.get(name, (value, value))
     return client_value if value is runtime_value else value
+
+
+def resolve_dtype(dtype: Any) -> Any:
+    return WIDE_NAMES.get(dtype, dtype) if isinstance(dtype, str) else dtype
 
 
 def get_member(owner: Any, name: str, /, *default: Any) -> Any:
@@ -78,17 +84,24 @@ def create_call(function_name: str, *arguments: ast.expr) -> ast.Call:
     return ast.copy_location(call, arguments[-1])
 
 
+def convert_argument(node: ast.Call, index: int, function_name: str) -> None:
+    arguments = node.args[: index + 1]
+    if len(arguments) > index and not any(isinstance(item, ast.Starred) for item in arguments):
+        node.args[index] = create_call(function_name, node.args[index])
+
+
 class IndexWidener(ast.NodeTransformer):
     """Passes the result of each call, and each of `PLATFORM_MEMBERS`, to its converter."""
 
     def _convert_call(self, node: ast.Call) -> ast.expr:
-        method_name = getattr(node.func, "attr", "").removesuffix("_like")
-        dtypes = [keyword.value for keyword in node.keywords if keyword.arg == "dtype"]
-        if (index := DTYPE_INDEXES.get(method_name)) is not None:
-            dtypes += node.args[index : index + 1]
-        for dtype in dtypes:
-            if isinstance(dtype, ast.Constant) and isinstance(dtype.value, str):
-                dtype.value = WIDE_NAMES.get(dtype.value, dtype.value)
+        method_name = getattr(node.func, "attr", "")
+        for keyword in node.keywords:
+            if keyword.arg == "dtype":
+                keyword.value = create_call(DTYPE_RESOLVER_NAME, keyword.value)
+        if (index := DTYPE_INDEXES.get(method_name.removesuffix("_like"))) is not None:
+            convert_argument(node, index, DTYPE_RESOLVER_NAME)
+        if method_name == "full_like":
+            convert_argument(node, 0, WIDENING_NAME)
         if not (isinstance(node.func, ast.Name) and node.func.id in vars(builtins)):
             return create_call(WIDENING_NAME, node)
         if node.func.id == "getattr":
@@ -134,14 +147,21 @@ def compile_function(source: str, file_name: str, mode: str) -> CodeType:
     return code
 
 
-def widen_factor(value: Any) -> Any:
+def has_index_type(value: Any) -> bool:
     """The unsigned type is no index in the libraries, but a `uint32` that must wrap."""
-    is_index = isinstance(value, (np.ndarray, np.generic)) and value.dtype.type is np.intp
-    return value.astype(np.int64) if is_index else value
+    return isinstance(value, NUMPY_TYPES) and value.dtype.type is np.intp
+
+
+def widen_factor(value: Any) -> Any:
+    return value.astype(np.int64) if has_index_type(value) else value
 
 
 def is_wide_addend(value: Any) -> bool:
-    return type(value) is int and abs(value) >= MIN_WIDE_ADDEND
+    """The sum of two addends that are not wide fits in 32 bits."""
+    if isinstance(value, np.ndarray) and value.dtype == np.intp and value.size:
+        array = np.asarray(value)
+        return is_wide_addend(array.min()) or is_wide_addend(array.max())
+    return isinstance(value, (int, np.intp, np.intc)) and abs(int(value)) >= MIN_WIDE_ADDEND
 
 
 @functools.cache
@@ -167,7 +187,7 @@ def wrap_call(original: Any) -> Any:
             if not (ufunc is np.multiply and type(arguments[0]) is int and arguments[0] == -1):
                 arguments = (*map(widen_factor, arguments[: ufunc.nin]), *arguments[ufunc.nin :])
         elif ufunc in SUM_UFUNCS:
-            if any(map(is_wide_addend, arguments)):
+            if any(map(has_index_type, arguments)) and any(map(is_wide_addend, arguments[:2])):
                 arguments = (*map(widen_factor, arguments[:2]), *arguments[2:])
         elif ufunc not in NUMPY_UFUNCS and (indexes := list_long_operands(ufunc)):
             arguments = tuple(
@@ -191,7 +211,7 @@ def wrap_operator(name: str, _: Any) -> Any:
 
 def wrap_sum_operator(name: str, original: Any) -> Any:
     wide = wrap_operator(name, original)
-    return lambda scalar, addend, /: (wide if is_wide_addend(addend) else original)(scalar, addend)
+    return lambda *addends: (wide if any(map(is_wide_addend, addends)) else original)(*addends)
 
 
 def wrap_sampler(original: Any) -> Any:
@@ -222,7 +242,8 @@ def wrap_integer_sampler(original: Any) -> Any:
 
     def draw_integers(*arguments: Any, **options: Any) -> Any:
         samples = original(*arguments, **options)
-        is_narrow = np.dtype(options.get("dtype", int)).char == "i"
+        dtypes = (item for item in arguments if isinstance(item, (type, str, np.dtype)))
+        is_narrow = np.dtype(options.get("dtype", next(dtypes, int))).char == "i"
         return samples.view(np.intc) if is_narrow else samples
 
     return draw_integers
@@ -244,7 +265,12 @@ def wrap_take(original: Any) -> Any:
 
 def install_promotions() -> None:
     vars(builtins).update(
-        {WIDENING_NAME: widen_indexes, RESOLVER_NAME: resolve_member, GETATTR_NAME: get_member}
+        {
+            WIDENING_NAME: widen_indexes,
+            RESOLVER_NAME: resolve_member,
+            DTYPE_RESOLVER_NAME: resolve_dtype,
+            GETATTR_NAME: get_member,
+        }
     )
     for name in ("__call__", "outer"):
         wrap_attribute(np.ufunc, name, wrap_call)

@@ -2,10 +2,12 @@
 
 Unpatched, C's `long` is the default integer, `int32` and the index type `intp`. The patches make
 the first `long long` and the second `int`. Only indexes remain `long`: NumPy accepts `int64`
-wherever it needs one, and checks the range. Every byte here affects the interpreter's hash.
+wherever it needs one, and checks the range of a 64-bit integer or a float that it casts to one.
+Every byte here affects the interpreter's hash.
 """
 
 import io
+import struct
 
 from hashfold.errors import HashfoldError
 from hashfold.functions.wasm import (
@@ -36,12 +38,25 @@ UFUNC_GENERIC_FASTCALL, REDUCELIKE_PROMOTE_AND_RESOLVE = 13878, 13920
 GIL_ERROR, EVAL_GET_FRAME, TRACEBACK_HERE, ERR_PRINT = 13740, 3790, 5092, 4800
 # The four variants each of `_cast_ulonglong_to_long` and `_cast_longlong_to_long`.
 CASTS_TO_LONG = (*range(9055, 9059), *range(9415, 9419))
+# The same for each floating-point type and its complex type. Every `half` fits.
+FLOAT_CASTS = (*range(9559, 9563), *range(9775, 9779))
+DOUBLE_CASTS = (*range(9631, 9635), *range(9847, 9851))
+LONG_DOUBLE_CASTS = (*range(9703, 9707), *range(9919, 9923))
+# Their unrolled loops have six conversions, but those of aligned `long double` have seven.
+CONVERSION_COUNT, CONVERSION_COUNT_OVERRIDES = 6, {9703: 7, 9705: 7}
+# The compiler's conversions of `long double` to `int` and to `double`.
+FIXTFSI, TRUNCTFDF2 = 89079, 89089
 
 # Addresses of `PyLong_Type`, `PyArray_IntpDType` and `PyArray_Int64DType`.
 PYTHON_INT_ADDRESS, INTP_DTYPE_ADDRESS, INT64_DTYPE_ADDRESS = 26106228, 27642972, 27642964
+# Of `PyExc_ValueError`, and of the string that `patch_data` replaces by `NARROWING_MESSAGE`.
+VALUE_ERROR_ADDRESS, MESSAGE_ADDRESS = 26079184, 17395630
 
 GET_LOCAL, I32_AND, I32_OR = b"\x20", b"\x71", b"\x72"
 I32_EQ, I32_NE, I32_LE_U, I32_GE_S = b"\x46", b"\x47", b"\x4d", b"\x4e"
+IF, I32_LOAD, I64_NE, I64_EXTEND32_S = b"\x04\x40", b"\x28\2\0", b"\x52", b"\xc4"
+F64_CONST, F64_LT, F64_ABS, F64_PROMOTE_F32 = b"\x44", b"\x63", b"\x99", b"\xbb"
+I32_TRUNC_SAT_F32, I32_TRUNC_SAT_F64, I64_TRUNC_SAT_F64 = b"\xfc\0", b"\xfc\2", b"\xfc\6"
 # Loads of an array's `descr`, a descriptor's `type_num`, and the `flags` of a cast's context.
 LOAD_DESCRIPTOR, LOAD_TYPE_NUMBER, LOAD_FLAGS = b"\x28\2\x1c", b"\x28\2\x10", b"\x2d\0\x10"
 SAFE_CASTING, SAME_VALUE_FLAG = 2, 1
@@ -51,6 +66,15 @@ NARROWING_MESSAGE = b"an index exceeds the runtime's 32-bit intp"
 def encode_relocation(value: int) -> bytes:
     """The linker pads an address or a function index to five bytes."""
     return bytes((value >> shift & 127) | (128 if shift < 28 else 0) for shift in range(0, 35, 7))
+
+
+# For each floating-point type: its casts, its WebAssembly types, and the instructions that convert
+# it to `double` and to `long`.
+FLOAT_CONVERSIONS = (
+    (FLOAT_CASTS, b"\x7d", F64_PROMOTE_F32, I32_TRUNC_SAT_F32),
+    (DOUBLE_CASTS, b"\x7c", b"", I32_TRUNC_SAT_F64),
+    (LONG_DOUBLE_CASTS, b"\x7e\x7e", call_function(TRUNCTFDF2), CALL + encode_relocation(FIXTFSI)),
+)
 
 
 def replace_bytes(contents: bytes, old: bytes, new: bytes, expected_count: int = 1) -> bytes:
@@ -80,8 +104,33 @@ def append_fatal_error(sections: dict[int, bytes]) -> int:
     return append_function(sections, b"\x60\3\x7f\x7f\x7f\0", body)
 
 
+def append_conversion(
+    sections: dict[int, bytes],
+    fatal_error: int,
+    parameter_types: bytes,
+    to_double: bytes,
+    to_long: bytes,
+) -> int:
+    """Adds a function that applies `to_long` to a float, and exits if only `int64` can hold it.
+
+    NaN and values beyond `int64` pass: their cast is undefined on the client too, and libraries
+    cast them before they mask them.
+    """
+    value = b"".join(GET_LOCAL + bytes([index]) for index in range(len(parameter_types)))
+    integer = value + to_double + I64_TRUNC_SAT_F64
+    body = b"\0" + integer + integer + I64_EXTEND32_S + I64_NE
+    body += value + to_double + F64_ABS + F64_CONST + struct.pack("<d", 2**63) + F64_LT + I32_AND
+    body += IF + push_constant(VALUE_ERROR_ADDRESS) + I32_LOAD + push_constant(MESSAGE_ADDRESS)
+    body += push_constant(0) + call_function(fatal_error) + END + value + to_long + END
+    return append_function(sections, b"\x60" + add_length(parameter_types) + b"\1\x7f", body)
+
+
 def patch_code(sections: dict[int, bytes]) -> None:
     cast_rule, fatal_error = append_cast_rule(sections), append_fatal_error(sections)
+    conversions = [
+        (indexes, to_long, append_conversion(sections, fatal_error, types, to_double, to_long))
+        for indexes, types, to_double, to_long in FLOAT_CONVERSIONS
+    ]
     stream = io.BytesIO(sections[CODE])
     bodies = [stream.read(read_integer(stream)) for _ in range(read_integer(stream))]
 
@@ -122,6 +171,10 @@ def patch_code(sections: dict[int, bytes]) -> None:
     for index in CASTS_TO_LONG:
         patch_function(index, flag_test + I32_AND, flag_test + I32_OR)
         patch_function(index, CALL + encode_relocation(GIL_ERROR), call_function(fatal_error))
+    for indexes, to_long, conversion in conversions:
+        for index in indexes:
+            expected_count = CONVERSION_COUNT_OVERRIDES.get(index, CONVERSION_COUNT)
+            patch_function(index, to_long, call_function(conversion), expected_count)
     sections[CODE] = encode_integer(len(bodies)) + b"".join(map(add_length, bodies))
 
 

@@ -50,7 +50,7 @@ class RuntimeFile(NamedTuple):
 
 
 INTERPRETER = RuntimeFile(
-    "python.wasm", "92db76c93e09097a39e1b8d62a588d7d904072cd913c2c4fb400f50bea2c8d7c"
+    "python.wasm", "d2961327f7450e23f39b86781e245242f0412d0be90685073add026680f7f6b9"
 )
 LIBRARIES = (
     RuntimeFile(

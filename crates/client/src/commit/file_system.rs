@@ -2,6 +2,7 @@
 
 use super::{Result, WithPath};
 use hashfold_model::Set;
+use parking_lot::Mutex;
 use rayon::prelude::*;
 use rustix::fs::{AtFlags, CWD, RenameFlags, StatxFlags};
 use std::ffi::OsString;
@@ -9,6 +10,7 @@ use std::fs::{self, File, FileType, Metadata};
 use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
 /// The threads mostly wait for the disk, and concurrent `fsync` calls share a journal commit.
 const THREAD_COUNT: usize = 16;
@@ -18,13 +20,45 @@ const MAX_FSYNC_COUNT: usize = 1024;
 const MAX_LINK_DEPTH: usize = 40;
 pub const STICKY_BIT: u32 = 0o1000;
 
-/// Rayon's global pool has no threads in a process that Python has forked.
+/// It changes in a forked process. A process ID could equal that of an ancestor that has ended.
+fn get_fork_count() -> usize {
+    static FORK_COUNT: AtomicUsize = AtomicUsize::new(0);
+    extern "C" fn count_fork() {
+        FORK_COUNT.fetch_add(1, SeqCst);
+    }
+    // Registering the handler twice is harmless, whereas a fork could leave a `Once` locked.
+    if FORK_COUNT.load(SeqCst) == 0 {
+        // SAFETY: The handler only updates an atomic integer.
+        let status = unsafe { libc::pthread_atfork(None, None, Some(count_fork)) };
+        assert_eq!(status, 0, "pthread_atfork is out of memory");
+        count_fork();
+    }
+    FORK_COUNT.load(SeqCst)
+}
+
+/// Rayon's global pool has no threads in a process that Python has forked. Concurrent calls get
+/// separate pools, because one may block on a file lock that another holds.
 pub fn run_in_pool<T: Send>(work: impl FnOnce() -> Result<T> + Send) -> Result<T> {
+    /// With its fork count. It is only tried, because after a fork it may be held for ever.
+    static IDLE_POOL: Mutex<Option<(usize, rayon::ThreadPool)>> = Mutex::new(None);
     if rayon::current_thread_index().is_some() {
         return work();
     }
-    let pool = rayon::ThreadPoolBuilder::new().num_threads(THREAD_COUNT).build();
-    pool.map_err(std::io::Error::other).with_path(Path::new("."))?.install(work)
+    let fork_count = get_fork_count();
+    let pool = match IDLE_POOL.try_lock().and_then(|mut idle_pool| idle_pool.take()) {
+        Some((pool_fork_count, pool)) if pool_fork_count == fork_count => pool,
+        inherited_pool => {
+            // Dropping it would lock the mutexes of threads that this process lacks.
+            std::mem::forget(inherited_pool);
+            let pool = rayon::ThreadPoolBuilder::new().num_threads(THREAD_COUNT).build();
+            pool.map_err(std::io::Error::other).with_path(Path::new("."))?
+        }
+    };
+    let result = pool.install(work);
+    if let Some(mut idle_pool) = IDLE_POOL.try_lock() {
+        idle_pool.get_or_insert((fork_count, pool));
+    }
+    result
 }
 
 pub fn get_parent(path: &Path) -> &Path {

@@ -20,6 +20,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 pub const CURRENT: &str = "current";
 /// Of the prepared replacements of `current`.
 pub const LINK_SUFFIX: &str = ".link";
+/// Of an earlier symbolic link with its original target. That of `old/INDEX` is absolute.
+const VERBATIM_EXTENSION: &str = "verbatim";
 
 /// Each file system has its own journal, and so its own atomic step.
 pub fn apply_plan(plan: &Plan, retired: &mut RetiredEntries) -> Result<()> {
@@ -74,6 +76,10 @@ fn create_links(journal: &Journal, changes: &[&Change], can_exchange: bool) -> R
         if change.earlier_type.is_some_and(|earlier| !earlier.is_dir()) {
             new_paths =
                 link_tree(&change.target, &journal.get_entry(OLD, index), Duplicate::Backup)?;
+        }
+        if change.earlier_type.is_some_and(|earlier| earlier.is_symlink()) {
+            let verbatim_link = journal.get_entry(OLD, index).with_extension(VERBATIM_EXTENSION);
+            link_tree(&change.target, &verbatim_link, Duplicate::Verbatim)?;
         }
         if let Some(source) = &change.source {
             new_paths.extend(link_tree(
@@ -150,6 +156,8 @@ pub fn remove_links(journal: &Journal) -> Result<bool> {
     let get_duplicate = |index| journal.get_entry(SPARE, index).with_extension(attempt.to_string());
     let duplicate_entry = |&index: &usize| {
         let entry = journal.get_entry(CURRENT, index);
+        let verbatim_link = entry.with_extension(VERBATIM_EXTENSION);
+        let entry = if verbatim_link.is_symlink() { verbatim_link } else { entry };
         find_metadata(&entry)?
             .map(|_| link_tree(&entry, &get_duplicate(index), Duplicate::Verbatim))
             .transpose()

@@ -62,10 +62,10 @@ fn save_targets(journal: &Journal, removes_first_target: bool) -> Result<()> {
         match find_metadata(target)? {
             None => fs::write(journal.get_entry(NEW, index), "").with_path(target)?,
             Some(metadata) if metadata.is_dir() => {}
-            Some(_) => new_paths.extend(link_tree(
+            Some(metadata) => new_paths.extend(link_tree(
                 target,
                 &journal.get_entry(OLD, index),
-                Duplicate::Backup,
+                if metadata.is_symlink() { Duplicate::Verbatim } else { Duplicate::Backup },
             )?),
         }
     }

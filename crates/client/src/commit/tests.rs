@@ -220,6 +220,34 @@ fn a_failed_operation_leaves_the_earlier_version_unless_the_commit_succeeds() {
 }
 
 #[test]
+fn a_failed_commit_keeps_the_target_of_a_relative_link() {
+    for unsupported in &FILE_SYSTEMS[..2] {
+        for method in [Method::FileLinks, Method::Sequential] {
+            for failed_index in 0.. {
+                let (fixture, count) = (Fixture::create(), AtomicUsize::new(0));
+                let link = fixture.output.join("a/2");
+                std::os::unix::fs::symlink("../b/c/0", &link).unwrap();
+                let source = fixture.directory.path().join("staged");
+                write_files(&source, &create_files(REGION.staged_names, "new"));
+                fixture.intercept_operations(unsupported, move |_, _| {
+                    match count.fetch_add(1, SeqCst) == failed_index {
+                        true => Err(Errno::NOSPC.into()),
+                        false => Ok(()),
+                    }
+                });
+                let outputs = vec![(source, fixture.output.clone())];
+                let commit = Commit { outputs, ..Commit::default() };
+                if commit.publish_by(method).is_ok() {
+                    assert!(failed_index > 0);
+                    break;
+                }
+                assert_eq!(fs::read_link(link).unwrap(), Path::new("../b/c/0"));
+            }
+        }
+    }
+}
+
+#[test]
 fn staged_files_are_synced_before_any_change_and_each_change_afterwards() {
     run_each_case(|write, unsupported| {
         let (fixture, log) = (Fixture::create(), Arc::new(Mutex::new(Vec::new())));

@@ -44,6 +44,8 @@ pub enum RetentionCommand {
     /// States that these blobs are uploads until they have a tombstone above `epoch`, although the
     /// manifest of a pack may list them as inputs or results.
     AddUploads { epoch: u64, hashes: Vec<Hash> },
+    /// States that these objects were granted again after their tombstones of at most `epoch`.
+    AddRegrants { epoch: u64, hashes: Vec<Hash> },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -170,6 +172,10 @@ impl<R: Records> Transaction<'_, R> {
                 let create_row = |hash| (RetentionKey::Upload(hash), Value::Upload(epoch));
                 self.merge_rows(tenant, hashes.into_iter().map(create_row))
             }
+            RetentionCommand::AddRegrants { epoch, hashes } => {
+                let create_row = |hash| (RetentionKey::Regrant(hash), Value::Regrant(epoch));
+                self.merge_rows(tenant, hashes.into_iter().map(create_row))
+            }
             RetentionCommand::RemoveDeadline { deadline_ms } => {
                 Arc::make_mut(&mut retention.deadlines).remove(&deadline_ms);
                 Ok(())
@@ -192,6 +198,7 @@ impl<R: Records> Transaction<'_, R> {
             record.log_index = log_index.max(stored.log_index);
             match (&mut record.value, stored.value) {
                 (Value::Tombstone(epoch), Value::Tombstone(known))
+                | (Value::Regrant(epoch), Value::Regrant(known))
                 | (Value::Upload(epoch), Value::Upload(known)) => *epoch = known.max(*epoch),
                 (Value::PinRoots(roots), Value::PinRoots(known)) => {
                     roots.add_roots(&known);

@@ -2,10 +2,12 @@
 
 use super::{describe_event, describe_omission, iterate_audit};
 use crate::facts::{Facts, FirstTimes};
-use crate::history::{AnswerStatus, Audit, AuditScope, Event, FaultClass, History, Reply, Request};
-use hashfold_model::Hash;
+use crate::history::{
+    AnswerStatus, Audit, AuditScope, Event, FaultClass, History, JobBill, Reply, Request,
+};
+use hashfold_model::{Hash, JobId};
 use hashfold_oracle::{Bill, BillingOracle, Charge, Expectation, Interval};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Whether a budget or a deleted input may keep `computation` from its result in `event`.
 pub fn may_fail(history: &History, facts: &Facts, event: &Event, computation: Hash) -> bool {
@@ -162,6 +164,19 @@ fn create_billing_oracle(history: &History, interval: Interval) -> BillingOracle
     oracle
 }
 
+/// The first final bill of each job in the replies to `ListUsage`, which alone have the waivers.
+fn collect_final_usage(history: &History, audit: &Audit) -> BTreeMap<JobId, JobBill> {
+    let mut usage = BTreeMap::new();
+    for event in iterate_audit(history, audit) {
+        if let (Request::ListUsage, Reply::Jobs(bills)) = (&event.request, &event.reply) {
+            for bill in bills.iter().filter(|bill| bill.is_final()) {
+                usage.entry(bill.job).or_insert(*bill);
+            }
+        }
+    }
+    usage
+}
+
 pub fn check_billing(history: &History, _: &Facts) -> Vec<String> {
     let mut messages = Vec::new();
     for event in &history.events {
@@ -175,20 +190,32 @@ pub fn check_billing(history: &History, _: &Facts) -> Vec<String> {
     }
     // A corrupt value changes the executions of its descendants, and P1 does not cover a minority.
     for audit in list_final_audits(history).filter(|_| history.fault_classes.is_empty()) {
-        let mut is_exact = false;
+        let usage = collect_final_usage(history, audit);
+        let (mut is_job_list_exact, mut is_usage_exact) = (false, false);
         for event in iterate_audit(history, audit) {
             let Reply::Jobs(bills) = &event.reply else { continue };
+            for bill in bills.iter().filter(|bill| bill.is_final()) {
+                if let Some(expected) = usage.get(&bill.job)
+                    && *expected != (JobBill { waived: expected.waived, ..*bill })
+                {
+                    messages.push(format!("a list has {bill:?}, but the usage has {expected:?}"));
+                }
+            }
             if bills.iter().all(|bill| bill.is_final()) {
                 let execution_count = bills.iter().map(|bill| bill.execution_count).sum();
                 let total =
                     Bill { execution_count, price: bills.iter().map(|bill| bill.price).sum() };
-                let waivers = bills.iter().filter(|_| history.has_outage).map(|bill| Bill {
+                let usage_bills = bills.iter().filter_map(|bill| usage.get(&bill.job));
+                let waivers = usage_bills.filter(|_| history.has_outage).map(|bill| Bill {
                     execution_count: bill.waived.execution_count,
                     price: bill.waived.price,
                 });
                 let waived = waivers.fold(Bill::default(), Bill::add_bill);
                 let oracle = create_billing_oracle(history, event.get_interval());
-                is_exact = oracle.is_exact();
+                match event.request {
+                    Request::ListUsage => is_usage_exact = oracle.is_exact(),
+                    _ => is_job_list_exact = oracle.is_exact(),
+                }
                 messages.extend(
                     oracle
                         .check_total(total, waived)
@@ -197,7 +224,7 @@ pub fn check_billing(history: &History, _: &Facts) -> Vec<String> {
                 );
             }
         }
-        if !is_exact {
+        if !(is_job_list_exact && is_usage_exact) {
             let subject = "not every step was answered, so no exact bill was compared".into();
             messages.push(describe_omission(history, audit, subject, |r| {
                 matches!(r, Request::Submit(..))

@@ -306,7 +306,10 @@ fn a_created_tenant_pays_the_exact_price_and_ends_without_stored_bytes() {
         (0, 9, 0, &[Billing]),
         (1, 9, 1, &[Deletion]),
     ];
-    for (execution_count, price, stored_bytes, expected) in cases {
+    // Each case's bill appears in the job list, in the usage, or in both.
+    let selections = [[true, false], [false, true], [true, true]];
+    let cases = cases.into_iter().flat_map(|case| selections.map(|selection| (case, selection)));
+    for ((execution_count, price, stored_bytes, expected), selection) in cases {
         let mut history = create_history(RESULT);
         history.steps.get_mut(&STEP).unwrap().price = Some(9);
         add_event(
@@ -321,10 +324,15 @@ fn a_created_tenant_pays_the_exact_price_and_ends_without_stored_bytes() {
             price,
             waived: Default::default(),
         };
-        add_event(&mut history, Request::ListJobs, Reply::Jobs(vec![bill]));
+        let requests = [Request::ListJobs, Request::ListUsage];
+        for (request, is_selected) in requests.into_iter().zip(selection) {
+            let bill =
+                if is_selected { bill } else { JobBill { execution_count: 1, price: 9, ..bill } };
+            add_event(&mut history, request, Reply::Jobs(vec![bill]));
+        }
         add_event(&mut history, Request::MeasureStorage, Reply::StoredBytes(stored_bytes));
         history.events.iter_mut().for_each(|event| event.tenant = 1);
-        assert_eq!(list_violated(&history), expected, "{bill:?}");
+        assert_eq!(list_violated(&history), expected, "{bill:?} in {selection:?}");
     }
 }
 

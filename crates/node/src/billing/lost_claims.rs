@@ -60,6 +60,16 @@ impl ProcedureSet {
         self.prefixes.extend(bill.procedures.keys());
     }
 
+    /// Adds the procedures of which `bill` may include a thunk.
+    fn add_thunk_procedures(&mut self, bill: &Bill) {
+        let mut added = Self::default();
+        added.add_bill(bill);
+        self.is_universal |= added.is_universal;
+        self.prefixes.extend(added.prefixes.into_iter().filter(|prefix| {
+            bill.described_counts.get(prefix) != Some(&bill.procedures[prefix].execution_count)
+        }));
+    }
+
     fn contains(&self, key: &ChargedKey) -> bool {
         self.is_universal || self.prefixes.contains(&key.procedure_prefix)
     }
@@ -93,12 +103,13 @@ impl PaymentIndex {
             });
         }
         // Each application of one complete run is an execution or a hit. Any others were thunks.
+        // This also covers the payments of format version 1, which have no `described_counts`.
         let has_only_described_steps = entry.end.is_some_and(|end| {
             (end.state, entry.epoch) == (EndState::Succeeded, 0)
                 && bill.execution_count + end.totals.memo_hit_count == application_count
         });
         if !has_only_described_steps {
-            self.unconstrained_procedures.add_bill(&bill);
+            self.unconstrained_procedures.add_thunk_procedures(&bill);
         }
     }
 
@@ -183,9 +194,10 @@ impl Billing {
                 continue;
             };
             let has_capacity = index.fingerprints.len() < MAX_FINGERPRINT_COUNT;
-            let loading = has_capacity.then(|| self.storage.load_job_description(&entry));
+            let loading = has_capacity.then(|| self.storage.load_any_job_graph(&entry));
             match futures::future::OptionFuture::from(loading).await {
-                Some(Ok(Description { graph, hashes })) => {
+                Some(Ok(graph)) => {
+                    let Description { graph, hashes } = self.storage.hash_description(graph).await;
                     let job = (entry, index.unread_jobs.swap_remove(offset).1);
                     self.run_in_place(graph.step_count(), || index.add_graph(job, &graph, &hashes));
                 }

@@ -5,7 +5,7 @@ use hashfold_control::{ControlError, Payment, ProvisionalPayment, StatementState
 use hashfold_model::{Claim, JobId, Map, StatementId, StepRecord, TenantId, wire};
 use hashfold_scheduler::{Bill, PaymentStatus};
 
-/// Version 1 had no waived totals.
+/// Version 1 had no waived totals and no `described_counts`.
 const ITEMS_FORMAT_VERSION: u8 = 2;
 /// About 1 MiB. The items of a larger payment are only in the report.
 const MAX_ITEM_COUNT: usize = 32_768;
@@ -125,11 +125,14 @@ pub(super) fn iterate_claims(
 }
 
 pub(crate) fn create_payment(bill: Bill) -> Payment {
-    let Bill { execution_count, price, waived, mut procedures } = bill;
+    let Bill { execution_count, price, waived, mut procedures, mut described_counts } = bill;
     if procedures.len() > MAX_ITEM_COUNT {
         procedures.clear();
+        described_counts.clear();
     }
-    let items = wire::encode_versioned(ITEMS_FORMAT_VERSION, &(procedures, waived)).into();
+    let items =
+        wire::encode_versioned(ITEMS_FORMAT_VERSION, &(procedures, waived, described_counts))
+            .into();
     Payment { execution_count, price, items, is_provisional: false }
 }
 
@@ -138,13 +141,12 @@ pub fn sum_payments(payments: &[Payment]) -> Bill {
     let mut bill = Bill::default();
     for &Payment { execution_count, price, ref items, .. } in payments {
         let decoded = match items.split_first() {
-            Some((1, body)) => {
-                wire::decode(body).map(|procedures| (procedures, Default::default()))
-            }
+            Some((1, body)) => wire::decode(body)
+                .map(|procedures| (procedures, Default::default(), Default::default())),
             _ => wire::decode_versioned(ITEMS_FORMAT_VERSION, items),
         };
-        let (procedures, waived) = decoded.unwrap_or_default();
-        bill.add_bill(&Bill { execution_count, price, waived, procedures });
+        let (procedures, waived, described_counts) = decoded.unwrap_or_default();
+        bill.add_bill(&Bill { execution_count, price, waived, procedures, described_counts });
     }
     bill
 }

@@ -5,8 +5,8 @@ use super::driver::{Event, RunDriver, RunGoal};
 use crate::billing::{ChargedKey, Payments, create_payment, sum_payments};
 use crate::types::JobError;
 use hashfold_control::{Settlement, StatementState, Verification};
-use hashfold_model::{ClusterView, Hash, Kind, Map, wire};
-use hashfold_scheduler::PaymentStatus;
+use hashfold_model::{ClusterView, Hash, Kind, Map, Set, wire};
+use hashfold_scheduler::{Bill, PaymentStatus};
 use std::{sync::Arc, time::Duration};
 
 const MAX_READ_COUNT: u32 = 4;
@@ -125,6 +125,25 @@ impl RunDriver {
         self.progress.ledger_mut().handle_statuses(statuses.collect());
     }
 
+    /// The open bill with its `described_counts`, which limit the waivers after a loss of claims.
+    fn compute_payment_bill(&self) -> Bill {
+        let progress = &self.progress;
+        self.coordinator.run_in_place(progress.graph().step_count(), || {
+            let steps = progress.demanded_steps().iter();
+            let step_prefixes: Set<u64> =
+                steps.map(|step| progress.get_key_prefix(*step)).collect();
+            let mut bill = progress.ledger().compute_open_bill();
+            for (key, execution) in progress.ledger().iterate_charges() {
+                if let Some(execution) = execution
+                    && step_prefixes.contains(&key.get_prefix())
+                {
+                    *bill.described_counts.entry(execution.procedure_prefix).or_default() += 1;
+                }
+            }
+            bill
+        })
+    }
+
     /// Call it after `flush_records`. The ledger's totals are the job's price once this is settled.
     pub async fn seal_settlement(&mut self) -> Result<Settlement, JobError> {
         let job = self.progress.context().job;
@@ -134,7 +153,7 @@ impl RunDriver {
         }
         let (statements, conflicting_claims) = ledger.seal_statements();
         let (ordinal, payment) =
-            (ledger.payment_count(), create_payment(ledger.compute_open_bill()));
+            (ledger.payment_count(), create_payment(self.compute_payment_bill()));
         let ClaimBaseline { placement_log_index, is_confirmed, .. } = self.claim_baseline;
         let baseline_log_index = (!is_confirmed).then_some(placement_log_index);
         let verification = Verification { baseline_log_index, ..Verification::default() };

@@ -19,6 +19,8 @@ const MIN_REMOVAL_TIMEOUT: Duration = Duration::from_secs(5);
 const REMOVAL_TIMEOUT_PER_OBJECT: Duration = Duration::from_micros(100);
 /// Each failed attempt means that a removal of the tenant began within one commit.
 pub(super) const MAX_ATTEMPT_COUNT: usize = 256;
+/// Bounds a log entry.
+pub(super) const MAX_ENTRY_HASH_COUNT: usize = 65_536;
 
 /// Create it before reading or writing the records of the objects that it guards. It is immutable,
 /// so a check that fails leaves every removal after `epoch` to the next check.
@@ -156,6 +158,31 @@ impl Retention {
         }
     }
 
+    /// Logs which of `hashes` were stored again after a removal, so that the loss of their records is
+    /// not mistaken for that removal. Each must have been granted since `guard` was created.
+    pub(super) async fn log_regrants(
+        &self,
+        RemovalGuard { tenant, epoch }: RemovalGuard,
+        hashes: &[Hash],
+    ) -> Result<(), JobError> {
+        if epoch == 0 {
+            return Ok(());
+        }
+        let mut regranted_hashes = Vec::new();
+        self.run_in_place(hashes.len(), || {
+            hashes.iter().try_for_each(|hash| {
+                let tombstone = self.control.read_unsuperseded_tombstone(tenant, *hash)?;
+                regranted_hashes.extend(tombstone.is_some_and(|t| t <= epoch).then_some(*hash));
+                Ok::<_, ControlError>(())
+            })
+        })?;
+        for hashes in regranted_hashes.chunks(MAX_ENTRY_HASH_COUNT) {
+            let command = RetentionCommand::AddRegrants { epoch, hashes: hashes.to_vec() };
+            self.control.propose(Command::Retention(tenant, command)).await?;
+        }
+        Ok(())
+    }
+
     /// The entries that a job must guard besides its input `trees`. The root of an uploaded tree keeps
     /// them, but the tree of an upload that failed has no root, and may have lost entries already.
     pub(crate) async fn list_checked_entries(
@@ -186,11 +213,13 @@ impl Retention {
         mut commands: Vec<Command>,
         update_commands: impl Fn(&mut [Command], u64),
     ) -> Result<Result<Applied, ControlError>, JobError> {
+        self.log_regrants(guard, hashes).await?;
         for _ in 0..MAX_ATTEMPT_COUNT {
             let RemovalCheck { announced_hashes, next_guard, begun_epoch } =
                 self.check_removals(guard, hashes).await?;
             self.check_tombstones(guard.tenant, &announced_hashes).await?;
             guard = next_guard;
+            self.log_regrants(guard, &announced_hashes).await?;
             if let Some(parent) = parent {
                 self.wait_for_removal(guard.tenant, begun_epoch).await?;
                 if self.control.is_job_released(guard.tenant, parent)? {

@@ -1,7 +1,9 @@
 //! Uploads and reads that are ordered with the tenant's removals.
 
 use super::Retention;
-use super::guard::{MAX_ATTEMPT_COUNT, RemovalCheck, RemovalGuard, create_contention_error};
+use super::guard::{
+    MAX_ATTEMPT_COUNT, MAX_ENTRY_HASH_COUNT, RemovalCheck, RemovalGuard, create_contention_error,
+};
 use super::roots::ReachedObjects;
 use crate::types::JobError;
 use bytes::Bytes;
@@ -12,9 +14,6 @@ use hashfold_model::{
     TreeEntry,
 };
 use hashfold_replication::{ExpectedBlob, Grant, GrantState, GrantedObject, StoreError};
-
-/// Bounds a log entry.
-const MAX_ENTRY_HASH_COUNT: usize = 65_536;
 
 /// Who sends objects, and for how long.
 #[derive(Clone, Copy, Debug)]
@@ -47,13 +46,11 @@ fn is_tree(object: &GrantedObject) -> bool {
     object.get_location().handle.kind == Kind::Tree
 }
 
-/// Whether the object is a blob that a job has stored. The log has every uploaded tree, as a root.
-fn is_shared_blob(object: &GrantedObject) -> bool {
-    !is_tree(object) && object.is_held_for_job()
-}
-
-fn list_shared_blobs(objects: &[GrantedObject]) -> Vec<Hash> {
-    objects.iter().filter(|object| is_shared_blob(object)).map(|blob| blob.hash).collect()
+/// The blobs among `objects`, each with whether its record shows that a job has stored it. The log
+/// has every uploaded tree, as a root.
+fn classify_blobs(objects: &[GrantedObject]) -> Vec<(Hash, bool)> {
+    let blobs = objects.iter().filter(|object| !is_tree(object));
+    blobs.map(|blob| (blob.hash, blob.is_held_for_job())).collect()
 }
 
 fn convert_error(error: impl std::fmt::Display) -> StoreError {
@@ -166,35 +163,46 @@ impl Retention {
         guard: RemovalGuard,
         blobs: &[Handle],
     ) -> Result<(), StoreError> {
-        let logging = async {
-            if uploader.is_input {
-                return Ok(());
-            }
-            let hashes = Vec::from_iter(blobs.iter().map(|blob| blob.hash));
-            let results = self.replication.read_grants(guard.tenant, &hashes, false).await;
-            // A record that replaces a lost one does not show that a job has stored the blob.
-            let packed_objects = self.storage.find_packed_objects(guard.tenant, &hashes).await;
-            let may_be_packed_for_job = |hash: &Hash| match &packed_objects {
-                Ok(objects) => objects.contains_key(hash),
-                Err(_) => self.storage.may_have_lost_record(hash),
-            };
-            let shared = hashes.into_iter().zip(results).filter(|(hash, result)| {
-                result.as_ref().map_or(true, is_shared_blob) || may_be_packed_for_job(hash)
-            });
-            self.log_uploads(guard, shared.map(|(hash, _)| hash).collect()).await
-        };
+        let logging = self.log_blob_grants(uploader, guard, blobs);
         let (renewal, logging) =
             tokio::join!(biased; self.renew_announced_blobs(uploader, guard, blobs), logging);
-        renewal.and(logging.map_err(convert_error))
+        renewal.and(logging)
     }
 
-    /// Logs the upload of blobs that a job has stored too. Their packs may list them as inputs or
-    /// results, which a release would remove after the loss of their records.
+    /// Logs what must outlast the records of `blobs`, which were granted in the guard's epoch.
+    async fn log_blob_grants(
+        &self,
+        uploader: Uploader,
+        guard: RemovalGuard,
+        blobs: &[Handle],
+    ) -> Result<(), StoreError> {
+        let hashes = Vec::from_iter(blobs.iter().map(|blob| blob.hash));
+        self.log_regrants(guard, &hashes).await.map_err(convert_error)?;
+        if uploader.is_input {
+            return Ok(());
+        }
+        let results = self.replication.read_grants(guard.tenant, &hashes, false).await.into_iter();
+        let job_flags = results.map(|result| result.map_or(true, |blob| blob.is_held_for_job()));
+        let blobs = hashes.into_iter().zip(job_flags).collect();
+        self.log_uploads(guard, blobs).await.map_err(convert_error)
+    }
+
+    /// Logs the upload of those `blobs` that a job has stored too. Their packs may list them as inputs
+    /// or results, which a release would remove after the loss of their records.
     async fn log_uploads(
         &self,
         RemovalGuard { tenant, epoch }: RemovalGuard,
-        mut hashes: Vec<Hash>,
+        mut blobs: Vec<(Hash, bool)>,
     ) -> Result<(), JobError> {
+        let hashes = Vec::from_iter(blobs.iter().map(|(hash, _)| *hash));
+        // A record that replaces a lost one does not show that a job has stored the blob.
+        let packed_objects = self.storage.find_packed_objects(tenant, &hashes).await;
+        let may_be_packed_for_job = |hash: &Hash| match &packed_objects {
+            Ok(objects) => objects.contains_key(hash),
+            Err(_) => self.storage.may_have_lost_record(hash),
+        };
+        blobs.retain(|(hash, is_held_for_job)| *is_held_for_job || may_be_packed_for_job(hash));
+        let mut hashes = Vec::from_iter(blobs.into_iter().map(|(hash, _)| hash));
         hashes
             .retain(|hash| !matches!(self.control.read_logged_upload(tenant, *hash), Ok(Some(_))));
         for hashes in hashes.chunks(MAX_ENTRY_HASH_COUNT) {
@@ -230,6 +238,7 @@ impl Retention {
             for result in self.replication.persist_objects(grant, locations.collect()).await {
                 result.map_err(convert_error)?;
             }
+            self.log_blob_grants(uploader, guard, &blobs).await?;
         }
         Err(StoreError::Unavailable)
     }
@@ -351,6 +360,8 @@ impl Retention {
         for hash in self.check_removals(guard, hashes).await?.announced_hashes {
             uploaded_hashes.remove(&hash);
         }
+        // An earlier attempt may have failed between its grant and its log entry.
+        self.log_regrants(guard, &Vec::from_iter(uploaded_hashes.iter().copied())).await?;
         Ok(uploaded_hashes)
     }
 
@@ -366,7 +377,7 @@ impl Retention {
         let mut objects = Vec::from_iter(results.into_iter().flatten());
         hashes.extend(objects.iter().map(|object| object.hash));
         // An earlier attempt may have failed between its grant and its log entry.
-        self.log_uploads(guard, list_shared_blobs(&objects)).await?;
+        self.log_uploads(guard, classify_blobs(&objects)).await?;
         objects.retain(|object| {
             object.state != GrantState::Uploaded
                 || object.get_grant().get_sending_epoch() < Some(epoch)
@@ -394,7 +405,7 @@ impl Retention {
         guarded_hashes: &[Hash],
     ) -> Result<(), JobError> {
         let (trees, blobs): (Vec<_>, Vec<_>) = objects.into_iter().partition(is_tree);
-        self.log_uploads(guard, list_shared_blobs(&blobs)).await?;
+        self.log_uploads(guard, classify_blobs(&blobs)).await?;
         let result = self.replication.extend_grants(blobs, &Grant::for_upload(tenant, epoch)).await;
         result.map_err(super::create_unavailable_error)?;
         let trees = Vec::from_iter(trees.iter().map(|tree| tree.hash));

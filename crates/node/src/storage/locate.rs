@@ -95,7 +95,13 @@ impl Storage {
         };
         hashes.retain(|hash| losses.was_lost(hash.get_prefix()));
         let deleted_hashes = self.replication.find_deleted_objects(tenant, &hashes).await;
-        hashes.into_iter().filter(|hash| !deleted_hashes.contains(hash)).collect()
+        // A deletion of store format 1 has no tombstone. A row that cannot be read proves no absence.
+        let may_be_regranted = |hash: Hash| {
+            self.control.read_tombstone(tenant, hash) != Ok(0)
+                && !matches!(self.control.read_unsuperseded_tombstone(tenant, hash), Ok(Some(_)))
+        };
+        hashes.retain(|hash| !deleted_hashes.contains(hash) || may_be_regranted(*hash));
+        Set::from_iter(hashes)
     }
 
     /// Locates objects of `tenant`, first restoring those whose record or replicas are unreachable.

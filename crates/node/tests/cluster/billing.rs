@@ -453,6 +453,69 @@ async fn loss_of_three_disks_repeats_no_charge_and_leaves_new_steps_charged() {
     assert_eq!(count_executions(&cluster, OTHER_TENANT, lines).await, 1);
 }
 
+/// Replaces three disks. Then repeats the paid leaves `0..paid_count`, and runs 300 new ones.
+async fn assert_exact_bills_after_loss(cluster: &mut Cluster, paid_count: u32) {
+    replace_disks(cluster, &[4, 5, 6]).await;
+    sleep(Duration::from_secs(60)).await;
+    let modules = store_modules(cluster).await;
+    let lines = create_fan_out(&modules, "second", 0..paid_count);
+    assert_eq!(run_as(cluster, TENANT, &lines, None).await.status.totals.execution_count, 1);
+    let lines = create_fan_out(&modules, "second", 1000..1300);
+    let totals = run_as(cluster, TENANT, &lines, None).await.status.totals;
+    assert_eq!(totals.execution_count, 300, "new steps are waived");
+}
+
+#[tokio::test(start_paused = true)]
+async fn failed_job_before_a_loss_leaves_new_steps_charged() {
+    let (mut cluster, modules) = start_cluster(7).await;
+    let mut lines = create_fan_out(&modules, "first", 0..300);
+    lines.push(create_step("failing", "toolbox", "exit 1", &[]));
+    let status = run_as(&cluster, TENANT, &lines, None).await.status;
+    assert_eq!((status.state, status.totals.execution_count), (JobState::Failed, 302));
+    assert_exact_bills_after_loss(&mut cluster, 300).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn thunks_before_a_loss_leave_new_steps_of_other_procedures_charged() {
+    let (mut cluster, modules) = start_cluster(7).await;
+    run_as(&cluster, TENANT, &create_indirect_graph(&modules, "first"), None).await;
+    assert_exact_bills_after_loss(&mut cluster, 300).await;
+}
+
+async fn assert_exact_bills_after_release_and_loss(leaf_count: u32) {
+    let (mut cluster, modules) = start_cluster(7).await;
+    let lines = create_fan_out(&modules, "first", 0..leaf_count);
+    let job = run_as(&cluster, TENANT, &lines, None).await.status.job;
+    cluster.get_gateway().retention.release_job(TENANT, job).await.unwrap();
+    assert_exact_bills_after_loss(&mut cluster, leaf_count).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn released_inline_description_before_a_loss_leaves_new_steps_charged() {
+    assert_exact_bills_after_release_and_loss(2).await;
+}
+
+/// See `journal/open-bugs/new-steps-stay-waived.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "new steps are waived")]
+async fn removed_description_before_a_loss_leaves_new_steps_charged() {
+    assert_exact_bills_after_release_and_loss(1000).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn job_after_the_repair_of_a_loss_does_not_widen_the_waivers() {
+    let (mut cluster, modules) = start_cluster(7).await;
+    run_as(&cluster, TENANT, &create_fan_out(&modules, "first", 0..2), None).await;
+    assert_exact_bills_after_loss(&mut cluster, 2).await;
+    let lines = create_fan_out(&modules, "third", 2000..3000);
+    let job = run_as(&cluster, TENANT, &lines, None).await.status.job;
+    cluster.get_gateway().retention.release_job(TENANT, job).await.unwrap();
+    replace_disks(&mut cluster, &[3]).await;
+    sleep(Duration::from_secs(60)).await;
+    let lines = create_fan_out(&modules, "second", 3000..3300);
+    assert_eq!(run_as(&cluster, TENANT, &lines, None).await.status.totals.execution_count, 300);
+}
+
 #[tokio::test(start_paused = true)]
 async fn overlapping_jobs_pay_exactly_while_disks_are_replaced_in_turn() {
     let (mut cluster, modules) = start_cluster(7).await;

@@ -276,6 +276,12 @@ impl Progress {
     pub fn update_plan(&mut self) {
         self.placement.update_plan(&mut self.dependencies, &self.verification);
         self.dispatch_events();
+        if let Some(boundary) = &mut self.boundary {
+            boundary.export_recomputed_values(&self.dependencies, &mut self.placement);
+            for (step, level) in &self.placement.partition.import_demands {
+                boundary.demand_import(*step, *level);
+            }
+        }
     }
 
     pub fn set_members(
@@ -348,7 +354,9 @@ impl Progress {
     }
 
     pub fn count_finished_steps(&self) -> u64 {
-        self.billing.count_finished_steps(&self.dependencies)
+        let import_count =
+            self.boundary.as_ref().map_or(0, |boundary| boundary.settled_import_count);
+        self.billing.count_finished_steps(&self.dependencies) - import_count
     }
 
     pub fn count_memo_hits(&self) -> u64 {

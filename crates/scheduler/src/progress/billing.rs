@@ -26,6 +26,7 @@ impl Billing {
             let unpaid_count =
                 dependencies.topology.order().len().saturating_sub(self.paid_step_count as usize);
             self.ledger = Ledger::new(dependencies.context.budget, seed, 2 * unpaid_count);
+            self.ledger.has_whole_costs = dependencies.context.requires_whole_costs;
             self.ledger.open_blocks(dependencies.steps.len())
         });
     }
@@ -42,6 +43,11 @@ impl Billing {
         let mut may_have_wrong_value = vec![false; dependencies.steps.len()];
         for step in dependencies.topology.order() {
             let state = &dependencies.steps[*step];
+            // Its exporter may have had an unreported execution.
+            if state.is_import() {
+                may_have_wrong_value[*step as usize] = true;
+                continue;
+            }
             let has_failed_input = || {
                 state.cause.is_some_and(|cause| {
                     matches!(dependencies.steps.errors[&cause], StepError::Failure { .. })

@@ -1,13 +1,14 @@
 //! Starts and ends checks, in this run or in a fork of it.
 
 use super::Progress;
+use super::dependencies::Role;
 use super::verification::{CheckPurpose, CheckResult};
 use crate::{FinishedStep, RunContext, RunId};
 use hashfold_model::{NodeIndex, StepIndex};
 
 impl Progress {
     /// Executes `step` again on a node other than its executor and `excluded`, once one is a worker.
-    /// Returns false for a step that is not settled, or whose arguments are unknown.
+    /// Returns false for an import, and for a step that is not settled or whose arguments are unknown.
     pub fn request_check(
         &mut self,
         step: StepIndex,
@@ -94,6 +95,12 @@ impl Progress {
             planning,
         );
         fork.placement.objects = self.placement.objects.fork();
+        fork.placement.partition.boundary_steps = self.placement.partition.boundary_steps.clone();
+        for step in &self.placement.partition.boundary_steps {
+            if self.dependencies.steps[*step].is_import() {
+                fork.dependencies.steps[*step].role = Role::Import;
+            }
+        }
         fork.dependencies.copy_outcomes(&self.dependencies);
         fork.dispatch_events();
         fork

@@ -3,11 +3,14 @@
 //! It has four parts, each with its own state: [`Dependencies`], [`Verification`], [`Placement`] and
 //! [`Billing`]. A part uses only the earlier ones, which its methods take as arguments. A change
 //! reaches the later ones as a [`StepEvent`](dependencies::StepEvent), or as a typed return value.
+//! The run of a partition has a fifth part, its [`Boundary`].
 
 mod api;
 mod billing;
+mod boundary;
 mod checks;
 mod dependencies;
+mod partitions;
 mod placement;
 mod reports;
 #[cfg(test)]
@@ -22,6 +25,7 @@ pub use verification::CheckPurpose;
 
 use crate::{PlacementPolicy, RunContext, Topology, WorkerStatus};
 use billing::Billing;
+use boundary::Boundary;
 use dependencies::Dependencies;
 use hashfold_model::{Graph, Hash, NodeIndex, StepIndex};
 use placement::Placement;
@@ -34,6 +38,7 @@ pub struct Progress {
     verification: Verification,
     placement: Placement,
     billing: Billing,
+    boundary: Option<Box<Boundary>>,
 }
 
 impl Progress {
@@ -62,6 +67,7 @@ impl Progress {
             verification: Verification::new(seed),
             placement: Placement::new(&graph, context.depth > 0, policy, seed),
             billing: Billing::default(),
+            boundary: None,
             dependencies: Dependencies::new(graph, hashes, outputs, topology, context, local_node),
         }
     }

@@ -3,7 +3,7 @@
 use super::Progress;
 use super::dependencies::{ReportEffect, StepError, StepEvent};
 use crate::{FinishedStep, Report, RetryReason, StepReport, StepResult};
-use hashfold_model::{NodeIndex, StepIndex};
+use hashfold_model::{Evidence, NodeIndex, Outcome, StepIndex};
 
 impl Progress {
     pub fn handle_report(&mut self, node: NodeIndex, report: Report) {
@@ -12,12 +12,18 @@ impl Progress {
             self.dispatch_events();
         }
         self.placement.dispatcher.handle_report(node, report.status);
+        if let Some(boundary) = &mut self.boundary {
+            boundary.export_recomputed_values(&self.dependencies, &mut self.placement);
+        }
     }
 
     fn handle_step_report(&mut self, node: NodeIndex, report: StepReport) {
         let StepReport { step, binding, result } = report;
         if step as usize >= self.dependencies.steps.len() {
             return;
+        }
+        if self.boundary.is_some() && self.dependencies.steps[step].is_import() {
+            return self.handle_import_report(step, result);
         }
         // A receiver's report may arrive before that of the handover.
         let holder = if let StepResult::HandedOver(receiver) = result { receiver } else { node };
@@ -60,6 +66,17 @@ impl Progress {
         }
     }
 
+    /// No worker executes an import, but one may receive two values for it.
+    #[cold]
+    fn handle_import_report(&mut self, step: StepIndex, result: StepResult) {
+        if let StepResult::Disagreement { key_prefix, location } = result
+            && let (Some(boundary), Some(&node)) = (&mut self.boundary, location.holders.first())
+        {
+            let evidence = Evidence { outcome: Outcome::Value(location.handle), node };
+            boundary.forward_disagreement(step, Some(key_prefix), evidence);
+        }
+    }
+
     fn handle_finished_step(
         &mut self,
         (node, is_assignee): (NodeIndex, bool),
@@ -89,6 +106,13 @@ impl Progress {
         while let Some(event) = self.dependencies.poll_event() {
             match event {
                 StepEvent::Settled(step) => {
+                    if let Some(boundary) = &mut self.boundary {
+                        if self.dependencies.steps[step].is_import() {
+                            boundary.settled_import_count += 1;
+                            continue;
+                        }
+                        boundary.export_outcome(&self.dependencies, &mut self.placement, step);
+                    }
                     self.billing.charge_settled_step(&mut self.dependencies, step)
                 }
                 StepEvent::OutcomeDiscarded => self.placement.request_plan(),
@@ -110,6 +134,9 @@ impl Progress {
                 StepEvent::Blocked(step) => {
                     self.placement.dispatcher.unassign_step(step, None);
                     self.end_check(step);
+                    if let Some(boundary) = &mut self.boundary {
+                        boundary.export_error(&self.dependencies, &mut self.placement, step);
+                    }
                 }
             }
         }

@@ -6,7 +6,7 @@ use crate::harness::{Cluster, TENANT, create_step, parse_graph};
 use crate::release::send_inputs;
 use crate::restoration::count_readable_objects;
 use hashfold_model::{Hash, JobId, Object};
-use hashfold_node::{DeletionStatus, JobOptions, ObjectStatus};
+use hashfold_node::{DeletionStatus, JobOptions, ObjectStatus, Uploader};
 use serde_json::{Value, json};
 use std::time::Duration;
 use tokio::time::sleep;
@@ -141,10 +141,13 @@ async fn a_release_keeps_a_protected_upload_that_a_job_stored_again_after_its_lo
     assert_eq!(count_readable_objects(&cluster, &hashes).await, OBJECT_COUNT);
 }
 
-/// Runs a job that returns a tree of blobs, rebuilds the lost record of one, and releases the job.
-/// Returns whether that entry is still readable.
-async fn is_rebuilt_entry_kept(is_uploaded: bool, is_packed: bool) -> bool {
-    let mut cluster = start_cluster().await;
+/// Runs a job that returns a tree of blobs, and rebuilds the lost record of one. Returns the jobs,
+/// the tree and that entry.
+async fn rebuild_entry(
+    cluster: &mut Cluster,
+    is_uploaded: bool,
+    is_packed: bool,
+) -> (Vec<JobId>, Hash, Object) {
     let module = cluster.upload_module("toolbox").await;
     // Above 4 KiB, a result is placed apart from its record.
     let parts = Vec::from_iter((0..20).map(|index| format!("{index:05000}")));
@@ -160,7 +163,7 @@ async fn is_rebuilt_entry_kept(is_uploaded: bool, is_packed: bool) -> bool {
     if is_packed {
         let step = create_step("output", "toolbox", "checksum", &["input"]);
         let lines = [module, json!({"name": "input", "hash": tree}), step];
-        jobs.push(run_accepted_job(&mut cluster, &lines).await);
+        jobs.push(run_accepted_job(cluster, &lines).await);
     }
     let view = cluster.get_gateway().control().subscribe_view().borrow().clone();
     let can_be_rebuilt = |hash: &Hash| {
@@ -170,12 +173,42 @@ async fn is_rebuilt_entry_kept(is_uploaded: bool, is_packed: bool) -> bool {
             && others.any(|(_, node)| node.store().find_handle(hash).is_some())
     };
     let entry = blobs.iter().map(|blob| blob.handle().hash).find(can_be_rebuilt).unwrap();
-    lose_record(&mut cluster, entry).await;
+    lose_record(cluster, entry).await;
     cluster.wait_for_report(jobs[0]).await;
     assert!(is_readable(cluster.get_gateway(), entry).await, "the record is not rebuilt");
+    (jobs, tree, blobs.into_iter().find(|blob| blob.handle().hash == entry).unwrap())
+}
+
+async fn is_rebuilt_entry_kept(is_uploaded: bool, is_packed: bool) -> bool {
+    let mut cluster = start_cluster().await;
+    let (jobs, tree, entry) = rebuild_entry(&mut cluster, is_uploaded, is_packed).await;
     release_jobs(&cluster, &jobs).await;
     assert!(!is_readable(cluster.get_gateway(), tree).await);
-    is_readable(cluster.get_gateway(), entry).await
+    is_readable(cluster.get_gateway(), entry.handle().hash).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_release_keeps_a_rebuilt_entry_that_the_deletion_of_a_tree_made_an_upload() {
+    let mut cluster = start_cluster().await;
+    let (jobs, _, entry) = rebuild_entry(&mut cluster, false, true).await;
+    let (hash, objects) = (entry.handle().hash, create_directory(&[entry]));
+    put_objects(cluster.get_gateway(), &objects[1..]).await;
+    let status = delete_object(cluster.get_gateway(), objects[1].handle().hash).await;
+    assert_eq!(status, DeletionStatus::Deleted);
+    // Soon after a loss, a further node may have a replica of the record, which survives the next.
+    for loss_count in 0.. {
+        let replication = cluster.get_gateway().replication();
+        let result = replication.read_grants(TENANT, &[hash], true).await.remove(0);
+        if !result.is_ok_and(|object| object.get_grant().get_sending_epoch().is_some()) {
+            break;
+        }
+        assert!(loss_count < 3, "the record has survived {loss_count} losses");
+        sleep(Duration::from_secs(120)).await;
+        lose_record(&mut cluster, hash).await;
+    }
+    assert!(is_readable(cluster.get_gateway(), hash).await, "the blob is not restored");
+    release_jobs(&cluster, &jobs).await;
+    assert!(is_readable(cluster.get_gateway(), hash).await, "the release removed the upload");
 }
 
 #[tokio::test(start_paused = true)]
@@ -240,15 +273,43 @@ async fn packs_restore_a_description_that_a_release_removed_during_its_submissio
     panic!("no release overlapped with a submission");
 }
 
-/// See `journal/open-bugs/loss-after-removal-is-not-found.md`.
+async fn read_status(cluster: &Cluster, hash: Hash) -> ObjectStatus {
+    cluster.get_gateway().storage.locate_current_objects(TENANT, &[hash]).await.remove(0)
+}
+
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "expected Lost, got Absent")]
-async fn an_upload_that_followed_its_deletion_is_reported_as_lost() {
-    let (mut cluster, (blobs, hashes)) = (start_cluster().await, create_blobs());
-    put_objects(cluster.get_gateway(), &blobs[..1]).await;
-    assert_eq!(delete_object(cluster.get_gateway(), hashes[0]).await, DeletionStatus::Deleted);
-    put_objects(cluster.get_gateway(), &blobs[..1]).await;
-    lose_record(&mut cluster, hashes[0]).await;
-    let statuses = cluster.get_gateway().storage.locate_current_objects(TENANT, &hashes[..1]).await;
-    assert!(statuses[0] == ObjectStatus::Lost, "expected Lost, got {:?}", statuses[0]);
+async fn an_object_that_was_sent_after_its_deletion_is_lost_until_its_next_deletion() {
+    for (is_input, index) in [(false, 0), (false, 1), (true, 0), (true, 1)] {
+        let mut cluster = start_cluster().await;
+        let objects = create_directory(&[Object::from_blob("entry")]);
+        let hash = objects[index].handle().hash;
+        put_objects(cluster.get_gateway(), &objects).await;
+        for object in objects.iter().rev() {
+            let status = delete_object(cluster.get_gateway(), object.handle().hash).await;
+            assert_eq!(status, DeletionStatus::Deleted);
+        }
+        let uploader = Uploader { is_input, ..TENANT.into() };
+        let items = objects[..=index].iter().map(|o| (o.clone(), o.handle().hash.get_prefix()));
+        cluster.get_gateway().retention.upload_objects(uploader, items.collect()).await.unwrap();
+        lose_record(&mut cluster, hash).await;
+        let status = read_status(&cluster, hash).await;
+        assert_eq!(status, ObjectStatus::Lost, "is_input = {is_input}, index = {index}");
+        assert_eq!(delete_object(cluster.get_gateway(), hash).await, DeletionStatus::NotFound);
+        assert!(matches!(read_status(&cluster, hash).await, ObjectStatus::Absent(_)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_result_that_was_returned_after_its_release_is_lost_until_its_next_release() {
+    let mut cluster = start_cluster().await;
+    let lines =
+        [cluster.upload_module("toolbox").await, create_step("output", "toolbox", "sum 7", &[])];
+    let report = cluster.run_lines(&lines).await;
+    let hash = report.outputs[0].get_result().unwrap().hash;
+    release_jobs(&cluster, &[report.status.job]).await;
+    let job = cluster.run_lines(&lines).await.status.job;
+    lose_record(&mut cluster, hash).await;
+    assert_eq!(read_status(&cluster, hash).await, ObjectStatus::Lost);
+    release_jobs(&cluster, &[job]).await;
+    assert!(matches!(read_status(&cluster, hash).await, ObjectStatus::Absent(_)));
 }

@@ -19,6 +19,8 @@ pub(crate) enum Role {
     #[default]
     Intermediate,
     Output,
+    /// Another partition owns the step. It is never assigned, recorded, charged or checked here.
+    Import,
 }
 
 /// Where a step's outcome comes from, once it has one.

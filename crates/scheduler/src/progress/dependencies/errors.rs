@@ -61,8 +61,9 @@ impl Dependencies {
     /// Fails every step for which `is_faulted` holds for one of its two keys.
     pub fn apply_faults(&mut self, is_faulted: impl Fn(&Hash) -> bool) {
         for step in self.topology.clone().order() {
-            if is_faulted(&self.hashes[*step as usize])
-                || self.compute_resolved_key(*step).is_some_and(|key| is_faulted(&key))
+            if (is_faulted(&self.hashes[*step as usize])
+                || self.compute_resolved_key(*step).is_some_and(|key| is_faulted(&key)))
+                && !self.steps[*step].is_import()
             {
                 self.fail_step(*step, StepError::DeterminismFault);
             }

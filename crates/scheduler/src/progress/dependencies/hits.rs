@@ -73,6 +73,9 @@ impl Dependencies {
         record: &RecordSummary,
         requires_ancestors: bool,
     ) -> bool {
+        if self.steps[step].is_import() {
+            return false;
+        }
         if self.context.is_check && record.has_evidence {
             self.lift_limits(step);
         }
@@ -113,6 +116,9 @@ impl Dependencies {
 
     /// Uses an outcome that was returned to the tenant before. Call it before `apply_record`.
     pub fn apply_publication(&mut self, step: StepIndex, outcome: Outcome) {
+        if self.steps[step].is_import() {
+            return;
+        }
         self.apply_payment(step);
         self.steps[step].provenance = Provenance::Published;
         self.steps[step].set_outcome(outcome, NodeList::new());

@@ -9,6 +9,7 @@ mod attributes;
 mod demands;
 mod errors;
 mod hits;
+mod imports;
 mod limits;
 mod manifest;
 mod outcomes;
@@ -26,11 +27,12 @@ pub(super) use steps::StepTable;
 use crate::{RunContext, StepAbort, Topology};
 use hashfold_model::{Failure, Graph, Hash, Location, NodeIndex, Outcome, StepIndex};
 use outputs::Outputs;
+use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 /// Why a step has no value that may be returned.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum StepError {
     Failure { failure: Failure, diagnostic: String },
     Aborted(StepAbort),
@@ -150,7 +152,7 @@ impl Dependencies {
     pub fn list_faulted_steps(&self) -> Vec<StepIndex> {
         let faults =
             self.steps.errors.iter().filter(|(_, error)| **error == StepError::DeterminismFault);
-        faults.map(|(step, _)| *step).collect()
+        faults.map(|(step, _)| *step).filter(|step| !self.steps[*step].is_import()).collect()
     }
 
     /// An error other than a deterministic failure, if any step has one.

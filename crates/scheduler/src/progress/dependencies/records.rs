@@ -110,7 +110,7 @@ impl Dependencies {
     /// Queues records that let the tenant find the steps that this run did not execute.
     pub fn queue_remaining_origins(&mut self) {
         for (state, hash) in self.steps.iter_mut().zip(self.hashes.iter()) {
-            if !state.record.has_origin() {
+            if !state.record.has_origin() && !state.is_import() {
                 state.record.add_origin();
                 let (key, is_settled) = (*hash, state.is_settled());
                 self.new_records.push(ComputationRecord { key, is_settled, ..Default::default() });

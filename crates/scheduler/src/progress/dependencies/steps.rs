@@ -51,6 +51,14 @@ impl StepState {
         self.role == Role::Output
     }
 
+    pub fn is_import(&self) -> bool {
+        self.role == Role::Import
+    }
+
+    pub fn is_checkable(&self) -> bool {
+        self.is_settled() && self.cause.is_none() && !self.is_import()
+    }
+
     pub fn is_published(&self) -> bool {
         self.provenance == Provenance::Published
     }

@@ -139,7 +139,7 @@ impl Placement {
         matches!(dependencies.graph.get_operation(step).get_selector(), Some(Selector::Path(_)))
     }
 
-    fn mark_value_lost(&mut self, dependencies: &mut Dependencies, step: StepIndex) {
+    pub fn mark_value_lost(&mut self, dependencies: &mut Dependencies, step: StepIndex) {
         self.set_availability(dependencies, step, Availability::Lost);
     }
 

@@ -4,6 +4,7 @@ mod attempts;
 mod blocked_checks;
 mod misses;
 mod objects;
+mod partition;
 mod replanning;
 mod retries;
 mod shipping;
@@ -18,6 +19,7 @@ use crate::{PlacementPolicy, ValueId, WaitReason};
 use attempts::Attempts;
 use hashfold_model::{Graph, Location, NodeIndex, NodeList, StepIndex};
 use objects::StoredObjects;
+use partition::PartitionPlacement;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use survey::Survey;
@@ -28,6 +30,7 @@ pub(super) struct Placement {
     pub objects: StoredObjects,
     pub attempts: Attempts,
     pub dispatcher: Dispatcher,
+    pub partition: PartitionPlacement,
     survey: Survey,
     /// The pending checks that no worker was allowed to execute at the last plan.
     blocked_checks: Vec<StepIndex>,
@@ -44,6 +47,7 @@ impl Placement {
             objects: StoredObjects::new(graph.objects().len()),
             attempts: Attempts::default(),
             dispatcher: Dispatcher::new(graph.step_count(), is_nested),
+            partition: PartitionPlacement::default(),
             survey: Survey::default(),
             blocked_checks: Vec::new(),
             wait_reasons: BTreeMap::new(),

@@ -6,7 +6,7 @@ use crate::PlanningState;
 use crate::planner::{Plan, Planner};
 use crate::progress::dependencies::{Availability, Dependencies, Role};
 use crate::progress::verification::Verification;
-use crate::{ValueId, WorkerCapacity};
+use crate::{DemandLevel, ValueId, WorkerCapacity};
 use hashfold_model::{Location, NodeIndex, Outcome, Set, StepIndex};
 
 /// What the run needs of a step. Each includes the previous ones.
@@ -148,6 +148,7 @@ impl Placement {
         if steps.is_empty() {
             return;
         }
+        let root_plan = self.partition.take_root_plan(&steps, &workers);
         let planner = Planner {
             graph: &dependencies.graph,
             topology: &dependencies.topology,
@@ -156,7 +157,7 @@ impl Placement {
             first_node: dependencies.local_node,
             policy: self.policy,
         };
-        let Plan { nodes, ranks } = planner.plan_steps(&steps);
+        let Plan { nodes, ranks } = root_plan.unwrap_or_else(|| planner.plan_steps(&steps));
         let is_replanned = self.plan_count > 0;
         self.plan_count += 1;
         if is_replanned {
@@ -265,6 +266,14 @@ impl Placement {
             .logged_inputs
             .iter()
             .for_each(|step| demands[*step as usize] = Demand::Outcome);
+        self.partition.import_demands.clear();
+        for (step, level) in &self.partition.export_demands {
+            demands[*step as usize] = match level {
+                DemandLevel::Outcome => Demand::Outcome,
+                DemandLevel::Bytes => Demand::Bytes,
+                DemandLevel::Closure => Demand::Closure,
+            };
+        }
         let evaluates_all_demands = dependencies.evaluates_all_demands();
         for step in dependencies.topology.clone().order().iter().rev().copied() {
             let is_blocked_check = self.is_check_blocked(verification, step);
@@ -278,7 +287,7 @@ impl Placement {
                 Role::Intermediate if evaluates_all_demands && !state.is_settled() => {
                     Demand::Outcome
                 }
-                Role::Output | Role::Intermediate => Demand::None,
+                Role::Output | Role::Intermediate | Role::Import => Demand::None,
             };
             let demand = own_demand.max(demands[step as usize]);
             // A published output stays valid after an abort of an ancestor, but cannot be recomputed.
@@ -292,6 +301,16 @@ impl Placement {
                 dependencies.queue_computation_record(step);
             }
             let state = &dependencies.steps[step];
+            if state.is_import() {
+                let level = match demand {
+                    Demand::Closure if state.is_lost() => DemandLevel::Closure,
+                    Demand::Bytes | Demand::Loan if state.is_lost() => DemandLevel::Bytes,
+                    _ if state.is_pending() => DemandLevel::Outcome,
+                    _ => continue,
+                };
+                self.partition.import_demands.push((step, level));
+                continue;
+            }
             if state.is_lost() && demand == Demand::Closure {
                 self.attempts.open_attempt(step).requires_bytes = true;
             }

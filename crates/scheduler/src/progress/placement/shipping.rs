@@ -201,6 +201,7 @@ impl Placement {
             None => false,
         };
         !dependencies.steps[step].is_output()
+            && !self.partition.is_boundary_value(ValueId::Step(step))
             && dependencies.context.depth == 0
             && !dependencies.context.executes_twice
             && !verification.is_sampled(dependencies, *consumer)
@@ -272,7 +273,8 @@ impl AssignmentBuilder {
         };
         self.inlined_bytes += bytes.as_ref().map_or(0, |bytes| bytes.len());
         let (location, is_shared) = (location.clone(), dependencies.topology.is_shared(id));
-        let is_exclusive = dependencies.topology.count_consumers(id) == 1;
+        let is_exclusive = dependencies.topology.count_consumers(id) == 1
+            && !placement.partition.is_boundary_value(id);
         let value = KnownValue {
             id,
             location,

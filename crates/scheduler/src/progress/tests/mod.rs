@@ -6,6 +6,7 @@ mod full_disks;
 mod larger_workers;
 mod misses;
 mod origins;
+mod partitions;
 mod sizes;
 mod worker_losses;
 

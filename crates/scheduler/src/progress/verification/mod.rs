@@ -114,7 +114,7 @@ impl Verification {
         worker_count: usize,
     ) -> Option<NodeList> {
         let state = &dependencies.steps[step];
-        if !state.is_settled() || state.cause.is_some() {
+        if !state.is_checkable() {
             return None;
         }
         // A check never uses shared code, so the compiler is avoided only if other nodes remain.

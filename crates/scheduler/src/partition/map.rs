@@ -1,0 +1,52 @@
+//! Assigns each step to a partition.
+
+use super::PlannedStep;
+use hashfold_model::{Map, NodeIndex, StepIndex};
+use serde::{Deserialize, Serialize};
+
+pub type PartitionIndex = u8;
+
+/// Has the steps without a home: those that are known beforehand, not needed, or not yet placeable.
+pub const ROOT_PARTITION: PartitionIndex = 0;
+
+/// The partition of each global step.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PartitionMap(pub(crate) Vec<PartitionIndex>);
+
+impl PartitionMap {
+    /// Divides the homes of `plan` into at most `range_count` consecutive ranges with similar step
+    /// counts, which become the partitions from 1. With no range, every step stays with the root.
+    pub fn from_plan(step_count: usize, plan: &[PlannedStep], range_count: u8) -> Self {
+        let mut partitions = vec![ROOT_PARTITION; step_count];
+        if range_count == 0 {
+            return Self(partitions);
+        }
+        let mut step_counts: Map<NodeIndex, usize> = Map::default();
+        plan.iter().for_each(|planned| *step_counts.entry(planned.home).or_default() += 1);
+        let mut step_counts = Vec::from_iter(step_counts);
+        step_counts.sort_unstable();
+        let mut home_partitions = Map::default();
+        let (mut earlier_count, mut previous_range, mut partition) = (0, None, ROOT_PARTITION);
+        for (home, count) in step_counts {
+            // A home belongs to the range of its median step. An empty range gets no index.
+            let range = (earlier_count + count / 2) * usize::from(range_count) / plan.len();
+            partition += u8::from(previous_range.replace(range) != Some(range));
+            home_partitions.insert(home, partition);
+            earlier_count += count;
+        }
+        for planned in plan {
+            partitions[planned.step as usize] = home_partitions[&planned.home];
+        }
+        Self(partitions)
+    }
+
+    #[inline]
+    pub fn get_partition(&self, step: StepIndex) -> PartitionIndex {
+        self.0[step as usize]
+    }
+
+    /// Includes [`ROOT_PARTITION`], which may be empty.
+    pub fn count_partitions(&self) -> usize {
+        1 + usize::from(self.0.iter().copied().max().unwrap_or(ROOT_PARTITION))
+    }
+}

@@ -1,0 +1,169 @@
+//! Combines the owners' ledgers into one settlement.
+//!
+//! A seal is a snapshot, and combining seals changes no ledger. A key that several partitions charge
+//! therefore keeps a payer when any of their owners is replaced.
+
+use super::{Epoch, PartitionIndex};
+use crate::{Bill, Ledger};
+use hashfold_model::{Hash, PricedExecution, Set, StatementId};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+
+/// An owner's state at one instant. Each vector is indexed by partition.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Seal {
+    pub(crate) partition: PartitionIndex,
+    pub(crate) epochs: Vec<Epoch>,
+    pub(crate) queued_counts: Vec<usize>,
+    pub(crate) applied_counts: Vec<usize>,
+    pub(crate) fault_count: u64,
+    pub(crate) has_unconfirmed_import: bool,
+    pub(crate) is_finished: bool,
+    pub(crate) charges: SealedCharges,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct SealedCharges {
+    statements: Vec<StatementId>,
+    conflicting_claims: Vec<StatementId>,
+    payment_count: u32,
+    lacks_cost: bool,
+    /// Of the executions that no other partition is known to charge, and the prefixes of their keys.
+    exclusive_bill: Bill,
+    exclusive_prefixes: Vec<u64>,
+    shared_executions: Vec<(Hash, PricedExecution)>,
+}
+
+impl SealedCharges {
+    pub fn new(ledger: &mut Ledger, shared_prefixes: &BTreeSet<u64>) -> Self {
+        let (statements, conflicting_claims) = ledger.seal_statements();
+        let mut charges = Self {
+            statements,
+            conflicting_claims,
+            payment_count: ledger.payment_count(),
+            lacks_cost: ledger.lacks_cost(),
+            exclusive_bill: Bill { waived: ledger.waived(), ..Bill::default() },
+            exclusive_prefixes: Vec::new(),
+            shared_executions: Vec::new(),
+        };
+        for (key, execution) in ledger.iterate_charges() {
+            let Some(execution) = execution else { continue };
+            if shared_prefixes.contains(&key.get_prefix()) {
+                charges.shared_executions.push((key, execution));
+            } else {
+                charges.exclusive_bill.add_execution(execution);
+                charges.exclusive_prefixes.push(key.get_prefix());
+            }
+        }
+        charges
+    }
+}
+
+/// What the root proposes for an accepted set of seals.
+#[derive(Clone, Debug, Default)]
+pub struct JobSeal {
+    pub statements: Vec<StatementId>,
+    /// None of them is in `statements`.
+    pub conflicting_claims: Vec<StatementId>,
+    pub payment_count: u32,
+    /// Charges each key once. It excludes the job's earlier payments, which the root adds once.
+    pub bill: Bill,
+    /// The charges that were removed because a lower partition has the same key.
+    pub duplicate_count: u64,
+    /// Every output is complete and has its required checks. Otherwise nothing may be published.
+    pub is_finished: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SealRejection {
+    #[error("the set does not have exactly one seal for each partition, in order")]
+    IncompleteSet,
+    #[error("the seal of partition {0} has an epoch that is not current")]
+    StaleEpoch(PartitionIndex),
+    #[error("partition {receiver} has not applied exactly the entries of partition {sender}")]
+    SequenceMismatch { sender: PartitionIndex, receiver: PartitionIndex },
+    #[error("partition {0} has applied another count of faults")]
+    FaultCountMismatch(PartitionIndex),
+    #[error("partition {0} has applied another count of payments")]
+    PaymentCountMismatch(PartitionIndex),
+    /// Its claims would cover ancestors for which no ledger pays.
+    #[error("partition {0} has used an import that the current exporter has not repeated")]
+    UnconfirmedImport(PartitionIndex),
+    #[error("partition {0} could not read the cost of a memo hit")]
+    MissingCost(PartitionIndex),
+    /// Add these to `shared_prefixes`, and request new seals.
+    #[error("{} key prefixes are charged more than once", .0.len())]
+    SharedPrefixes(BTreeSet<u64>),
+}
+
+/// Accepts `seals` only if they are a consistent snapshot of the whole run, with no entry in transit.
+/// `seals` and `epochs` are indexed by partition. `fault_count` is the one that the root will propose.
+pub fn combine_seals(
+    seals: &[Seal],
+    epochs: &[Epoch],
+    fault_count: u64,
+) -> Result<JobSeal, SealRejection> {
+    let indexes = seals.iter().map(|seal| usize::from(seal.partition));
+    if seals.is_empty() || !indexes.eq(0..epochs.len()) {
+        return Err(SealRejection::IncompleteSet);
+    }
+    if let Some(seal) = seals.iter().find(|seal| seal.epochs != epochs) {
+        return Err(SealRejection::StaleEpoch(seal.partition));
+    }
+    seals.iter().try_for_each(|seal| check_seal(seal, seals, fault_count))?;
+    check_exclusive_prefixes(seals)?;
+    let mut job = JobSeal {
+        payment_count: seals[0].charges.payment_count,
+        is_finished: seals.iter().all(|seal| seal.is_finished),
+        ..JobSeal::default()
+    };
+    let (mut charged_keys, mut conflicting_claims) = (Set::default(), BTreeSet::new());
+    for Seal { charges, .. } in seals {
+        job.statements.extend(&charges.statements);
+        conflicting_claims.extend(charges.conflicting_claims.iter().copied());
+        job.bill.add_bill(&charges.exclusive_bill);
+        for (key, execution) in &charges.shared_executions {
+            match charged_keys.insert(*key) {
+                true => job.bill.add_execution(*execution),
+                false => job.duplicate_count += 1,
+            }
+        }
+    }
+    // The control log voids conflicting claims, so a sibling's statement must not be among them.
+    job.statements.iter().for_each(|statement| _ = conflicting_claims.remove(statement));
+    job.conflicting_claims = conflicting_claims.into_iter().collect();
+    Ok(job)
+}
+
+fn check_seal(seal: &Seal, seals: &[Seal], fault_count: u64) -> Result<(), SealRejection> {
+    let partition = seal.partition;
+    let has_mismatch = |receiver: &&Seal| {
+        seal.queued_counts.get(usize::from(receiver.partition))
+            != receiver.applied_counts.get(usize::from(partition))
+    };
+    if seal.fault_count != fault_count {
+        Err(SealRejection::FaultCountMismatch(partition))
+    } else if let Some(receiver) = seals.iter().find(has_mismatch) {
+        Err(SealRejection::SequenceMismatch { sender: partition, receiver: receiver.partition })
+    } else if seal.charges.payment_count != seals[0].charges.payment_count {
+        Err(SealRejection::PaymentCountMismatch(partition))
+    } else if seal.has_unconfirmed_import {
+        Err(SealRejection::UnconfirmedImport(partition))
+    } else if seal.charges.lacks_cost {
+        Err(SealRejection::MissingCost(partition))
+    } else {
+        Ok(())
+    }
+}
+
+/// Fails if a charge in an exclusive bill may have the key of any other charge.
+fn check_exclusive_prefixes(seals: &[Seal]) -> Result<(), SealRejection> {
+    let shared_executions = seals.iter().flat_map(|seal| &seal.charges.shared_executions);
+    let shared_prefixes: Set<u64> = shared_executions.map(|(key, _)| key.get_prefix()).collect();
+    let mut prefixes = Vec::from_iter(shared_prefixes);
+    seals.iter().for_each(|seal| prefixes.extend(&seal.charges.exclusive_prefixes));
+    prefixes.sort_unstable();
+    let groups = prefixes.chunk_by(u64::eq).filter(|group| group.len() > 1);
+    let repeated: BTreeSet<u64> = groups.map(|group| group[0]).collect();
+    if repeated.is_empty() { Ok(()) } else { Err(SealRejection::SharedPrefixes(repeated)) }
+}

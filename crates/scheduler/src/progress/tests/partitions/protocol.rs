@@ -1,0 +1,307 @@
+//! Scripted cases of the protocol between the owners and the root.
+
+use super::cluster::Cluster;
+use super::workload::{WORKER_COUNT, Workload};
+use crate::progress::tests::{create_handle, create_workers};
+use crate::*;
+use hashfold_model::{Edge, Location, Outcome, StatementId, StepIndex};
+use std::collections::BTreeSet;
+
+/// Step `i` of the chain is in partition `i`.
+fn start_chain(step_count: u8) -> Cluster {
+    let map = PartitionMap((0..step_count).collect());
+    Cluster::new(Workload::create_chain(step_count.into()), Some(map), 0)
+}
+
+fn finish_chain(step_count: u8) -> Cluster {
+    let mut cluster = start_chain(step_count);
+    cluster.drive_until_idle();
+    cluster
+}
+
+/// Steps 2 and 3 are in different partitions, and have one resolved key.
+fn start_duplicate_steps() -> Cluster {
+    let steps = [(0, vec![]), (1, vec![]), (2, vec![Edge::Strict(0)]), (2, vec![Edge::Strict(1)])];
+    let map = PartitionMap(vec![0, 1, 0, 1]);
+    let mut cluster = Cluster::new(Workload::new(&steps, &[2, 3]), Some(map), 0);
+    let hashes = &cluster.workload.hashes;
+    cluster.outcome_overrides.insert(hashes[1], cluster.workload.execute_key(hashes[0]));
+    cluster
+}
+
+fn get_error(cluster: &Cluster, step: StepIndex) -> (StepIndex, StepError) {
+    let (run, local_step) = cluster.locate_step(step);
+    let StepResolution::Error { cause, error } = run.get_resolution(local_step) else {
+        panic!("step {step} has no error");
+    };
+    (run.get_global_cause(cause), error.clone())
+}
+
+#[test]
+fn map_has_ranges_of_consecutive_homes_with_similar_step_counts() {
+    let create_map = |homes: &[u32], range_count| {
+        let plan = (1..).zip(homes).map(|(step, &home)| PlannedStep { step, home, rank: 0 });
+        PartitionMap::from_plan(homes.len() + 1, &Vec::from_iter(plan), range_count)
+    };
+    assert_eq!(create_map(&[9, 2, 7, 2, 4, 2], 2).0, [0, 2, 1, 2, 1, 2, 1]);
+    assert_eq!(create_map(&[5, 5, 5, 8], 200).0, [0, 1, 1, 1, 2]);
+    assert_eq!(create_map(&[1, 2], 0).0, [0, 0, 0]);
+    assert_eq!(create_map(&[], 4).count_partitions(), 1);
+    assert_eq!(create_map(&Vec::from_iter(0..3000), u8::MAX).count_partitions(), 256);
+}
+
+#[test]
+fn run_with_a_budget_is_not_split() {
+    let mut workload = Workload::create_chain(20);
+    assert!(workload.plan_run().create_partition_map(3).count_partitions() > 2);
+    workload.context.budget = Some(1000);
+    assert_eq!(workload.plan_run().create_partition_map(3).count_partitions(), 1);
+}
+
+#[test]
+fn entries_wait_for_the_records_that_precede_them() {
+    let mut cluster = start_chain(2);
+    let run = &mut cluster.owners[0].run;
+    run.update_plan();
+    let (_, earlier_watermark) = run.take_records_with_watermark();
+    run.report_execution(run.get_assignee(0), 0);
+    let (_, watermark) = run.take_records_with_watermark();
+    run.release_entries(earlier_watermark);
+    assert!(run.poll_owner_message().is_none());
+    run.release_entries(watermark);
+    assert!(matches!(run.poll_owner_message().unwrap().entries[..], [OwnerEntry::Settled { .. }]));
+}
+
+#[test]
+fn job_without_losses_sends_one_entry_for_each_import() {
+    let seals = finish_chain(3).collect_seals(&BTreeSet::new());
+    let queued_counts = Vec::from_iter(seals.into_iter().map(|seal| seal.queued_counts));
+    assert_eq!(queued_counts, [[0, 1, 0], [0, 0, 1], [0, 0, 0]]);
+}
+
+#[test]
+fn consumer_that_used_another_value_than_its_import_runs_again() {
+    let mut cluster = start_chain(2);
+    let finished = FinishedStep {
+        key_prefix: 1,
+        outcome: Outcome::Value(create_handle("wrong", 8)),
+        holders: Default::default(),
+        executor: 0,
+        was_executed: true,
+        witness: None,
+        hit_witness: None,
+        is_unchecked_hit: false,
+        is_check: false,
+        is_durable: false,
+        charges: Default::default(),
+        diagnostic: String::new(),
+    };
+    cluster.owners[1].run.report_step(0, (1, Binding::default()), StepResult::Finished(finished));
+    cluster.drive_until_idle();
+    let (_, expected_outcome) = cluster.workload.evaluate_steps()[1].unwrap();
+    let resolution = cluster.owners[1].run.get_resolution(1);
+    assert!(matches!(resolution, StepResolution::Settled(outcome) if outcome == expected_outcome));
+}
+
+#[test]
+fn abort_crosses_partitions_with_its_cause() {
+    let mut cluster = start_chain(3);
+    let (run, abort) = (&mut cluster.owners[0].run, StepAbort::from(AbortReason::DiskSpace));
+    run.update_plan();
+    let result = StepResult::Aborted(abort.clone(), Spending::default());
+    run.report_step(run.get_assignee(0), (0, Binding::default()), result);
+    cluster.drive_until_idle();
+    assert_eq!(get_error(&cluster, 2), (0, StepError::Aborted(abort)));
+    assert_eq!(cluster.executions, []);
+}
+
+#[test]
+fn lost_values_are_recomputed_once_across_partitions() {
+    let mut cluster = finish_chain(3);
+    let outcomes = cluster.workload.evaluate_steps().into_iter().flatten().map(|answer| answer.1);
+    assert_eq!(BTreeSet::from_iter(outcomes).len(), 3, "the steps must have distinct values");
+    cluster.cached_values.clear();
+    cluster.executions.clear();
+    cluster.owners[2].run.reconfirm_outputs();
+    cluster.drive_until_idle();
+    assert_eq!(cluster.executions, [0, 1, 2].map(|step| (step, ExecutionMode::Recompute)));
+    let seal = cluster.seal_job().unwrap();
+    assert_eq!((seal.is_finished, seal.bill.execution_count), (true, 3));
+}
+
+#[test]
+fn sibling_statements_are_not_conflicting_claims() {
+    let mut cluster = start_duplicate_steps();
+    let (key, _) = cluster.workload.evaluate_steps()[2].unwrap();
+    let foreign_statement = StatementId(7);
+    cluster.claims.insert(key, [foreign_statement].into());
+    cluster.drive_until_idle();
+    assert_eq!(cluster.claims[&key].len(), 3);
+    assert_eq!(cluster.seal_job().unwrap().conflicting_claims, [foreign_statement]);
+}
+
+#[test]
+fn duplicate_keeps_a_payer_when_the_lower_partition_is_replaced() {
+    let mut cluster = start_duplicate_steps();
+    cluster.drive_until_idle();
+    let seal = cluster.seal_job().unwrap();
+    assert_eq!((seal.bill.execution_count, seal.duplicate_count), (3, 1));
+    cluster.replace_owner(0);
+    cluster.drive_owner(1);
+    let seal = cluster.seal_job().unwrap();
+    assert_eq!((seal.bill.execution_count, seal.duplicate_count, seal.is_finished), (2, 0, false));
+}
+
+#[test]
+fn duplicate_is_found_if_only_one_seal_lists_it_as_shared() {
+    let mut cluster = start_duplicate_steps();
+    cluster.drive_until_idle();
+    let prefixes = BTreeSet::from([cluster.workload.evaluate_steps()[2].unwrap().0.get_prefix()]);
+    let seals = [cluster.create_seal(0, &prefixes), cluster.create_seal(1, &BTreeSet::new())];
+    let rejection = combine_seals(&seals, &cluster.epochs, 0).unwrap_err();
+    assert_eq!(rejection, SealRejection::SharedPrefixes(prefixes));
+}
+
+#[test]
+fn seals_are_rejected_until_a_new_owner_repeats_its_exports() {
+    let mut cluster = finish_chain(2);
+    cluster.replace_owner(0);
+    assert_eq!(cluster.seal_job().unwrap_err(), SealRejection::StaleEpoch(1));
+    cluster.drive_owner(1);
+    cluster.deliver_message();
+    assert_eq!(cluster.seal_job().unwrap_err(), SealRejection::UnconfirmedImport(1));
+    cluster.drive_until_idle();
+    assert_eq!(cluster.seal_job().unwrap().bill.execution_count, 2);
+}
+
+#[test]
+fn message_of_a_replaced_owner_is_ignored() {
+    for replaced_index in [0, 1] {
+        let mut cluster = start_chain(2);
+        cluster.drive_owner(0);
+        let message = cluster.messages.pop().unwrap();
+        cluster.replace_owner(replaced_index);
+        cluster.drive_owner(1);
+        assert!(cluster.owners[1].run.handle_owner_message(message).is_none());
+        assert!(cluster.owners[1].run.is_waiting_for_imports());
+    }
+}
+
+#[test]
+fn seals_need_every_partition_and_equal_counts() {
+    let mut cluster = finish_chain(2);
+    let seals = cluster.collect_seals(&BTreeSet::new());
+    let get_rejection =
+        |seals, fault_count| combine_seals(seals, &[0, 0], fault_count).unwrap_err();
+    assert_eq!(get_rejection(&seals[..1], 0), SealRejection::IncompleteSet);
+    assert_eq!(get_rejection(&seals[1..], 0), SealRejection::IncompleteSet);
+    assert_eq!(get_rejection(&seals, 1), SealRejection::FaultCountMismatch(0));
+    cluster.owners[1].run.ledger_mut().renew_statements((1, Bill::default()), |_| None);
+    assert_eq!(cluster.seal_job().unwrap_err(), SealRejection::PaymentCountMismatch(1));
+}
+
+#[test]
+fn seal_with_an_unreachable_cost_is_rejected() {
+    let mut cluster = finish_chain(2);
+    let (ledger, key) = (cluster.owners[1].run.ledger_mut(), create_handle("key", 0).hash);
+    let charges = vec![Charge::Reduction { key, cost: None }];
+    ledger.add_spending(Spending { charges, aborted_price: 0 });
+    ledger.handle_reads(vec![(key, RecordedCost::Unreachable)]);
+    assert_eq!(cluster.seal_job().unwrap_err(), SealRejection::MissingCost(1));
+}
+
+#[test]
+fn seal_from_before_a_fault_arrived_is_rejected() {
+    let mut cluster = finish_chain(3);
+    let earlier_seal = cluster.create_seal(2, &BTreeSet::new());
+    let faulted_key = cluster.workload.hashes[0];
+    cluster.owners.iter_mut().for_each(|owner| owner.run.apply_faults(|key| *key == faulted_key));
+    let rejection = cluster.seal_job().unwrap_err();
+    assert_eq!(rejection, SealRejection::SequenceMismatch { sender: 0, receiver: 1 });
+    cluster.drive_until_idle();
+    assert_eq!(get_error(&cluster, 2), (0, StepError::DeterminismFault));
+    let faulted_steps = cluster.owners.iter().map(|owner| owner.run.list_faulted_steps());
+    assert_eq!(Vec::from_iter(faulted_steps), [vec![0], vec![], vec![]]);
+    let mut seals = cluster.collect_seals(&BTreeSet::new());
+    assert!(combine_seals(&seals, &cluster.epochs, 0).is_ok());
+    seals[2] = earlier_seal;
+    let rejection = combine_seals(&seals, &cluster.epochs, 0).unwrap_err();
+    assert_eq!(rejection, SealRejection::SequenceMismatch { sender: 1, receiver: 2 });
+}
+
+#[test]
+fn other_outcome_from_a_new_owner_is_recorded_as_a_disagreement() {
+    let mut cluster = finish_chain(2);
+    let (key, outcome) = cluster.workload.evaluate_steps()[0].unwrap();
+    let wrong_outcome = Outcome::Value(create_handle("wrong", 8));
+    cluster.outcome_overrides.insert(key, wrong_outcome);
+    cluster.replace_owner(0);
+    cluster.drive_until_idle();
+    assert_eq!(cluster.evidence[&key], [outcome, wrong_outcome].into());
+    assert_eq!(cluster.seal_job().unwrap_err(), SealRejection::UnconfirmedImport(1));
+    cluster.owners[0].run.apply_faults(|faulted_key| *faulted_key == key);
+    cluster.drive_until_idle();
+    assert_eq!(get_error(&cluster, 1), (0, StepError::DeterminismFault));
+    assert!(cluster.seal_job().unwrap().is_finished);
+}
+
+#[test]
+fn exporter_records_the_disagreement_that_a_worker_reports_for_an_import() {
+    let mut cluster = finish_chain(3);
+    let (key, outcome) = cluster.workload.evaluate_steps()[1].unwrap();
+    for (name, key_prefix) in [("value of another key", 1), ("wrong", key.get_prefix())] {
+        let location = Location { handle: create_handle(name, 8), holders: [3][..].into() };
+        let result = StepResult::Disagreement { key_prefix, location };
+        cluster.owners[2].run.report_step(0, (0, Binding::default()), result);
+    }
+    cluster.drive_until_idle();
+    let expected_outcomes = [outcome, Outcome::Value(create_handle("wrong", 8))];
+    assert_eq!(cluster.evidence[&cluster.workload.hashes[1]], expected_outcomes.into());
+}
+
+#[test]
+fn job_that_executes_twice_finishes_after_each_owner_has_checked_its_own_steps() {
+    let mut workload = Workload::create_chain(2);
+    workload.context.executes_twice = true;
+    let mut cluster = Cluster::new(workload, Some(PartitionMap(vec![0, 1])), 0);
+    cluster.drive_until_idle();
+    for index in [1, 0] {
+        assert!(!cluster.seal_job().unwrap().is_finished);
+        assert!(cluster.owners[index].run.request_all_checks());
+        cluster.drive_until_idle();
+    }
+    assert!(cluster.seal_job().unwrap().is_finished);
+    assert_eq!(Vec::from_iter(cluster.executions.iter().map(|(step, _)| *step)), [0, 1, 1, 0]);
+}
+
+#[test]
+fn fork_neither_checks_nor_recomputes_an_import() {
+    let cluster = finish_chain(2);
+    let mut fork = cluster.owners[1].run.fork_for_checks(vec![1]);
+    fork.set_workers(create_workers(WORKER_COUNT));
+    assert!(!fork.request_check(0, CheckPurpose::Sampled, &[]));
+    assert!(fork.request_check(1, CheckPurpose::Sampled, &[]));
+    fork.update_plan();
+    assert!(fork.take_value_requests().is_some());
+    fork.handle_lenders(std::iter::empty(), &[]);
+    fork.update_plan();
+    assert!(fork.is_waiting_for_imports());
+    assert_eq!(fork.placement.dispatcher.find_worker(0), None);
+}
+
+#[test]
+fn unreported_consumer_of_an_import_withdraws_its_block() {
+    for loses_workers in [false, true] {
+        let mut cluster = start_chain(2);
+        cluster.drive_owner(1);
+        if loses_workers {
+            cluster.owners[1].run.set_workers(Vec::new());
+            cluster.owners[1].run.set_workers(create_workers(WORKER_COUNT));
+        }
+        cluster.drive_until_idle();
+        let run = &mut cluster.owners[1].run;
+        assert!(run.is_finished());
+        run.withdraw_incomplete_blocks();
+        assert_eq!(run.ledger_mut().take_claims().len(), usize::from(loses_workers));
+    }
+}
