@@ -8,8 +8,8 @@ use hashfold_model::{
 };
 use hashfold_replication::Grant;
 use hashfold_scheduler::{
-    Assignment, ComputationRecord, KnownValue, Loan, PaymentStatus, Refusal, Report, RunContext,
-    RunId, Spending, StepRequest, Ticket, WorkerStatus,
+    Assignment, ComputationRecord, Epoch, KnownValue, Loan, PaymentStatus, Refusal, Report,
+    RunContext, RunId, RunOwner, Spending, StepRequest, Ticket, WorkerStatus,
 };
 use hashfold_transport::{Lane, Rpc};
 use serde::{Deserialize, Serialize};
@@ -35,6 +35,7 @@ macro_rules! define_rpc {
 #[derive(Serialize, Deserialize)]
 pub struct Assign {
     pub run: RunId,
+    pub owner: RunOwner,
     pub context: RunContext,
     pub assignment: Assignment,
 }
@@ -113,7 +114,11 @@ define_rpc!(ReportSteps, 402, bool);
 
 /// If it is lost, the worker drops the run at its next report or after a timeout.
 #[derive(Serialize, Deserialize)]
-pub struct EndRun(pub RunId);
+pub struct EndRun {
+    pub run: RunId,
+    /// A worker that knows a later epoch ignores the message.
+    pub epoch: Epoch,
+}
 define_rpc!(EndRun, 403, ());
 
 /// Stops the run's steps, and keeps its values live.

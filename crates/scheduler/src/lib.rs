@@ -27,13 +27,13 @@ pub use bill::{Bill, ProcedureTotals, WaivedTotals};
 pub use ledger::{BlockStatements, Charge, Ledger, PaymentStatus, RecordedCost, Spending};
 pub use messages::{
     AssignedStep, Assignment, Binding, ExecutionMode, FinishedStep, KnownValue, LazyLimits, Loan,
-    MissingInput, Refusal, Report, Route, RunContext, RunId, StepReport, StepRequest, StepResult,
-    TINY_VALUE_BYTES, ValueId, WorkerStatus,
+    MissingInput, Payer, Refusal, Report, Route, RunContext, RunId, RunOwner, StepReport,
+    StepRequest, StepResult, TINY_VALUE_BYTES, ValueId, WorkerStatus,
 };
 pub use partition::{
     Acknowledgement, DemandLevel, EntryWatermark, Epoch, Export, Import, JobSeal, OwnerEntry,
     OwnerMessage, Partition, PartitionIndex, PartitionMap, PlannedStep, ROOT_PARTITION, Seal,
-    SealRejection, combine_seals,
+    SealRejection, combine_seals, compute_first_epoch,
 };
 pub use placement::{DiskShortage, WaitReason};
 pub use planner::{PlacementPolicy, Plan, Planner, PlanningState, WorkerCapacity};

@@ -1,8 +1,8 @@
 //! What coordinators and workers tell one another. Every message is safe to repeat.
 
 use crate::{
-    BlockStatements, Charge, DiskShortage, RetryReason, ShippedOperation, Spending, StepAbort,
-    Ticket,
+    BlockStatements, Charge, DiskShortage, Epoch, PartitionIndex, RetryReason, ShippedOperation,
+    Spending, StepAbort, Ticket,
 };
 use bytes::Bytes;
 use hashfold_model::{
@@ -12,11 +12,36 @@ use hashfold_model::{
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+/// Names one partition of a plan, whichever node owns it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RunId {
-    pub coordinator: NodeIndex,
-    /// Starts at a random value in each process, so a restarted coordinator reuses none.
+    /// The node that made the plan.
+    pub origin: NodeIndex,
+    /// Starts at a random value in each process, so a restarted node reuses none.
     pub serial: u64,
+    pub partition: PartitionIndex,
+}
+
+impl RunId {
+    /// The run of another partition of the same plan.
+    pub fn with_partition(self, partition: PartitionIndex) -> Self {
+        Self { partition, ..self }
+    }
+}
+
+/// The node that coordinates a run. Workers obey the owner with the highest epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunOwner {
+    pub node: NodeIndex,
+    pub epoch: Epoch,
+}
+
+/// The described step to which a nested run reports its charges.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Payer {
+    pub ticket: Ticket,
+    /// The owner of the step's run when the step awaited the thunks.
+    pub owner: NodeIndex,
 }
 
 /// The limits of the steps that procedures receive unevaluated, in a graph whose limits vary.
@@ -62,8 +87,8 @@ pub struct RunContext {
     pub budget: Option<u64>,
     /// Set if workers claim the keys that they execute.
     pub block_statements: Option<BlockStatements>,
-    /// In a nested run, the described step to which it reports its charges.
-    pub payer: Option<Ticket>,
+    /// Set in a nested run.
+    pub payer: Option<Payer>,
     /// If the run's step was moved to its data, the bytes that it found there.
     pub relocated_bytes: u64,
     /// The timeouts of the enclosing steps. Each level would otherwise repeat them for every retry.

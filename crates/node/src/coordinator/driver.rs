@@ -2,6 +2,7 @@
 
 use super::Coordinator;
 use super::borrowing::BorrowedValues;
+use super::channels::RunChannel;
 use super::persistence::PersistenceQueue;
 use super::records::RecordQueue;
 use super::settlement::ClaimBaseline;
@@ -9,8 +10,8 @@ use crate::rpc::{Assign, CALL_TIMEOUT, EndRun, Persistence};
 use crate::services::{Hold, Release};
 use hashfold_model::{Hash, Location, Map, NodeIndex, NodeList, Resources, StepIndex};
 use hashfold_scheduler::{
-    PaymentStatus, Progress, RecordedCost, Refusal, Report, RunId, Spending, WaitReason,
-    WorkerStatus,
+    Epoch, PaymentStatus, Progress, RecordedCost, Refusal, Report, RunId, RunOwner, Spending,
+    WaitReason, WorkerStatus,
 };
 use hashfold_store::PinGuard;
 use std::{
@@ -73,6 +74,7 @@ pub(crate) struct RunDriver {
     pub(super) goal: RunGoal,
     pub(super) persistence: PersistenceQueue,
     pub(super) id: RunId,
+    pub(super) epoch: Epoch,
     sender: mpsc::UnboundedSender<Event>,
     receiver: mpsc::UnboundedReceiver<Event>,
     dedication: Option<Arc<()>>,
@@ -106,9 +108,17 @@ pub(crate) struct RunDriver {
 
 impl RunDriver {
     pub fn new(coordinator: &Coordinator, progress: Progress, goal: RunGoal) -> Self {
-        let id = RunId { coordinator: coordinator.index, serial: coordinator.create_serial() };
-        let (sender, receiver) = mpsc::unbounded_channel();
-        coordinator.senders.lock().insert(id.serial, sender.clone());
+        let channel = coordinator.open_channel(coordinator.create_run_id(), 0);
+        Self::with_channel(coordinator, progress, goal, channel)
+    }
+
+    pub fn with_channel(
+        coordinator: &Coordinator,
+        progress: Progress,
+        goal: RunGoal,
+        channel: RunChannel,
+    ) -> Self {
+        let RunChannel { id, epoch, sender, receiver } = channel;
         let now = Instant::now();
         let mut driver = Self {
             progress,
@@ -116,6 +126,7 @@ impl RunDriver {
             goal,
             persistence: PersistenceQueue::new(coordinator.get_view()),
             id,
+            epoch,
             sender,
             receiver,
             dedication: None,
@@ -441,14 +452,15 @@ impl RunDriver {
     pub fn send_assignments(&mut self, is_provisional: bool) {
         if is_provisional
             && self.progress.graph().step_count() <= MAX_BATCHED_RUN_STEP_COUNT
-            && self.coordinator.senders.lock().len() > MAX_PROVISIONAL_RUN_COUNT
+            && self.coordinator.channels.count_runs() > MAX_PROVISIONAL_RUN_COUNT
         {
             return;
         }
         while let Some((worker, mut assignment)) = self.progress.poll_assignment() {
             assignment.is_provisional = is_provisional;
             let context = self.progress.context().clone();
-            let request = Assign { run: self.id, context, assignment };
+            let owner = RunOwner { node: self.coordinator.index, epoch: self.epoch };
+            let request = Assign { run: self.id, owner, context, assignment };
             let transport = self.coordinator.transport.clone();
             self.spawn_event(async move {
                 let reply = transport.call(worker, request, CALL_TIMEOUT).await;
@@ -474,8 +486,9 @@ impl Drop for RunDriver {
             return;
         }
         if !self.is_held {
-            self.coordinator.remove_run(self.id);
-            self.coordinator.transport.multicast(&self.list_workers(), EndRun(self.id));
+            let (run, epoch) = (self.id, self.epoch);
+            self.coordinator.close_channel(run, epoch);
+            self.coordinator.transport.multicast(&self.list_workers(), EndRun { run, epoch });
         }
         if !std::thread::panicking() {
             self.coordinator.start_sample(&self.progress, self.start_time);

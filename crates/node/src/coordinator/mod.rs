@@ -2,6 +2,7 @@
 
 mod arbitration;
 mod borrowing;
+mod channels;
 mod driver;
 mod inputs;
 mod lazy_limits;
@@ -21,18 +22,16 @@ pub(crate) use sampling::ABANDONMENT_CHECK_INTERVAL;
 use crate::billing::Billing;
 use crate::component::{Component, deref_to_services};
 use crate::faults::FaultLog;
-use crate::rpc::{DelegateRecords, FindEndedRuns, Persist, ReportSpending, ReportSteps};
+use crate::rpc::{DelegateRecords, Persist};
 use crate::services::Services;
 use crate::storage::Storage;
 use crate::types::JobOptions;
-use driver::Event;
-use hashfold_model::{ClusterView, JobId, Map, TenantId};
-use hashfold_scheduler::{RunContext, RunId, WorkerCapacity};
-use parking_lot::Mutex;
+use hashfold_model::{ClusterView, JobId, TenantId};
+use hashfold_scheduler::{RunContext, WorkerCapacity};
 use sampling::RunningSamples;
 use std::sync::{Arc, atomic::AtomicU64};
 use thunk_samples::NestedAwaits;
-use tokio::{sync::mpsc, time::Instant};
+use tokio::time::Instant;
 
 /// Drives the runs of jobs, awaited thunks and checks.
 pub(crate) type Coordinator = Component<CoordinatorParts>;
@@ -42,8 +41,7 @@ pub(crate) struct CoordinatorParts {
     storage: Storage,
     pub billing: Billing,
     pub fault_log: FaultLog,
-    /// By the run's serial. A channel holds at most the reports of the run's assigned steps.
-    senders: Mutex<Map<u64, mpsc::UnboundedSender<Event>>>,
+    channels: channels::RunChannels,
     /// Each run that leaves this node no time for steps has a clone.
     dedication: Arc<()>,
     pub samples: RunningSamples,
@@ -66,7 +64,7 @@ impl Coordinator {
             storage: storage.clone(),
             billing: billing.clone(),
             fault_log: fault_log.clone(),
-            senders: Mutex::default(),
+            channels: Default::default(),
             dedication: Arc::default(),
             samples: RunningSamples::default(),
             nested_awaits: NestedAwaits::default(),
@@ -81,29 +79,11 @@ impl Coordinator {
         Arc::strong_count(&self.dedication) > 1
     }
 
-    pub fn remove_run(&self, run: RunId) {
-        self.senders.lock().remove(&run.serial);
-    }
-
     fn register_handlers(&self) {
         self.register_sample_handler();
-        self.register(|coordinator, from, ReportSteps { run, report }| async move {
-            let senders = coordinator.senders.lock();
-            // A finished nested run has no receiver, but still keeps its outputs live.
-            senders.get(&run.serial).map(|s| s.send(Event::Report(from, report))).is_some()
-        });
-        self.register(|coordinator, _, FindEndedRuns(mut runs)| async move {
-            let senders = coordinator.senders.lock();
-            runs.retain(|run| !senders.contains_key(&run.serial));
-            runs
-        });
+        self.register_channel_handlers();
         self.register(|coordinator, _, DelegateRecords(records)| async move {
             coordinator.write_delegated_records(records).await
-        });
-        self.register(|coordinator, _, ReportSpending { payer, spending }| async move {
-            let (senders, event) =
-                (coordinator.senders.lock(), Event::Spending(payer.step, spending));
-            senders.get(&payer.run.serial).is_some_and(|sender| sender.send(event).is_ok())
         });
         self.register(|coordinator, _, request: Persist| async move {
             coordinator.persist_values(request).await

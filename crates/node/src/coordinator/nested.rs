@@ -240,10 +240,11 @@ impl Coordinator {
             if let Some(payer) = request.context.payer.filter(|_| request.context.budget.is_some())
                 && spending.charges.len() >= MIN_REPORTED_CHARGE_COUNT
             {
-                let report = ReportSpending { payer, spending: std::mem::take(&mut spending) };
+                let report =
+                    ReportSpending { payer: payer.ticket, spending: std::mem::take(&mut spending) };
                 let transport = self.transport.clone();
                 self.tasks.spawn(async move {
-                    drop(transport.call(payer.run.coordinator, report, CALL_TIMEOUT).await)
+                    drop(transport.call(payer.owner, report, CALL_TIMEOUT).await)
                 });
             }
             progress.find_final_abort().is_some()
@@ -286,9 +287,8 @@ impl Coordinator {
             >= if is_urgent { 1 } else { MIN_REPORTED_CHARGE_COUNT }
             || spending.aborted_price > 0;
         if let Some(payer) = request.context.payer.filter(|_| is_due) {
-            let report = ReportSpending { payer, spending: spending.clone() };
-            if let Ok(true) = self.transport.call(payer.run.coordinator, report, CALL_TIMEOUT).await
-            {
+            let report = ReportSpending { payer: payer.ticket, spending: spending.clone() };
+            if let Ok(true) = self.transport.call(payer.owner, report, CALL_TIMEOUT).await {
                 return result;
             }
         }

@@ -119,8 +119,7 @@ impl Coordinator {
             let mut steps = list_distinct_steps(groups.values());
             let thunks = steps.iter().map(|step| inputs.hashes()[*step as usize]).collect();
             let request = ClaimResampledThunks { job, resampling, thunks };
-            let call =
-                coordinator.transport.call(resampling.coordinator, request.clone(), CALL_TIMEOUT);
+            let call = coordinator.transport.call(resampling.origin, request.clone(), CALL_TIMEOUT);
             let claims =
                 call.await.unwrap_or_else(|_| coordinator.nested_awaits.claim_thunks(&request));
             let mut claims = claims.into_iter();
@@ -160,8 +159,7 @@ impl Coordinator {
                 if steps.is_empty() {
                     return;
                 }
-                let id =
-                    RunId { coordinator: coordinator.index, serial: coordinator.create_serial() };
+                let id = coordinator.create_run_id();
                 (resampling, start_time, initial_age) = (Some(id), Instant::now(), Duration::ZERO);
                 groups = coordinator.resample_steps(&inputs, steps, id).await;
             }

@@ -113,7 +113,7 @@ impl Worker {
                     true => self.create_serial(),
                     false => run.context.marker_seed,
                 },
-                payer: run.context.payer.or(Some(task.ticket)),
+                payer: run.context.payer.or_else(|| Some(run.create_payer(task.ticket))),
                 relocated_bytes: destination.map_or(0, |destination| destination.held_bytes),
                 timeout_count: count_timeouts(task),
                 ..run.context

@@ -77,8 +77,8 @@ impl Worker {
         };
         let round_trip = start_time.elapsed();
         let step_count = handover.as_ref().map_or(0, |assign| assign.assignment.steps.len() as u32);
-        if let Some(Assign { run, context, assignment }) = handover {
-            self.take_assignment(run, &context, assignment);
+        if let Some(handover) = handover {
+            self.take_assignment(handover);
         }
         self.update_worker(|state| {
             state.queue.record_round_trip(round_trip);
@@ -108,7 +108,7 @@ impl Worker {
             }
             self.lend_unless_pushed((run, &attachment), value, Some(&hold));
         }
-        Assign { run, context, assignment }
+        Assign { run, owner: attachment.get_owner(), context, assignment }
     }
 }
 

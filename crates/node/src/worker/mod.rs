@@ -280,7 +280,7 @@ impl Worker {
         });
         self.register(|worker, _, request| worker.lend_values(request));
         self.register(|worker, _, request| worker.queue_group_write(request));
-        self.register(|worker, _, EndRun(run)| async move { worker.end_run(run) });
+        self.register(|worker, _, message: EndRun| async move { worker.handle_run_end(message) });
         self.register(|worker, _, StopSteps(run)| async move { worker.cancel_steps(run) });
         self.register(|worker, _, request: Compile| worker.serve_code(request));
         self.register(|worker, _, request| worker.serve_precompilation(request));

@@ -404,17 +404,21 @@ impl Worker {
     /// assigns the steps again.
     async fn report_steps(self, run: RunId, steps: Vec<StepReport>) {
         let count = steps.len() as u32;
-        let Some(mut status) = self.state.lock().get_status(run) else { return };
+        let (owner, status) = {
+            let mut state = self.state.lock();
+            (state.get_owner(run), state.get_status(run))
+        };
+        let Some(mut status) = status else { return };
         status.active_count = status.active_count.saturating_sub(count);
         let report = Arc::new(Report { steps, status });
         for _ in 0..REPORT_ATTEMPT_COUNT {
             let request = ReportSteps { run, report: report.clone() };
-            let call = self.transport.call(run.coordinator, request, CALL_TIMEOUT);
+            let call = self.transport.call(owner.node, request, CALL_TIMEOUT);
             let start_time = tokio::time::Instant::now();
             match call.await {
                 Ok(true) => {
                     let queue = &mut self.state.lock().queue;
-                    if run.coordinator != self.index {
+                    if owner.node != self.index {
                         queue.record_round_trip(start_time.elapsed());
                     }
                     return queue.acknowledge_reports(run, count);

@@ -22,8 +22,8 @@ impl Worker {
                         messages.entry(lender).or_default().push((run, id));
                     }
                     Release::Run(run, workers) => {
-                        self.coordinator.remove_run(run);
-                        self.transport.multicast(&workers, EndRun(run));
+                        self.coordinator.close_channel(run, 0);
+                        self.transport.multicast(&workers, EndRun { run, epoch: 0 });
                     }
                 }
             }

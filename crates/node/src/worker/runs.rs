@@ -2,10 +2,11 @@
 
 use super::{State, Worker};
 use crate::coordinator::ThunkCache;
-use crate::rpc::{Assign, CALL_TIMEOUT, FindEndedRuns};
+use crate::rpc::{Assign, CALL_TIMEOUT, EndRun, FindEndedRuns};
 use hashfold_model::{DiskId, NodeIndex};
 use hashfold_replication::TransferMeter;
-use hashfold_scheduler::{Assignment, Refusal, RunContext, RunId, WorkerStatus};
+use hashfold_scheduler::{Payer, Refusal, RunContext, RunId, RunOwner, Ticket, WorkerStatus};
+use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -20,6 +21,7 @@ const SILENCE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// What the steps of one run share on this node.
 pub(crate) struct WorkerRun {
     pub(super) context: RunContext,
+    owner: Mutex<RunOwner>,
     /// Differs from that of an earlier session of the same run.
     pub(super) serial: u64,
     pub(super) cancellation: CancellationToken,
@@ -42,6 +44,14 @@ pub(crate) struct WorkerJob {
 }
 
 impl WorkerRun {
+    pub(super) fn get_owner(&self) -> RunOwner {
+        *self.owner.lock()
+    }
+
+    pub(super) fn create_payer(&self, ticket: Ticket) -> Payer {
+        Payer { ticket, owner: self.get_owner().node }
+    }
+
     /// Returns false if the run ends unconfirmed, and its job may never have started.
     pub(super) async fn wait_for_confirmation(&self) -> bool {
         tokio::select! {
@@ -53,6 +63,12 @@ impl WorkerRun {
 }
 
 impl State {
+    /// The origin stands in for the owner of a run without an assignment here.
+    pub(super) fn get_owner(&self, id: RunId) -> RunOwner {
+        let origin = RunOwner { node: id.origin, epoch: 0 };
+        self.queue.find_attachment(id).map_or(origin, |run| run.get_owner())
+    }
+
     pub(super) fn get_status(&mut self, id: RunId) -> Option<WorkerStatus> {
         let (mut status, run) = self.queue.get_status(id)?;
         status.transferred_bytes +=
@@ -79,16 +95,11 @@ impl Worker {
         if request.context.suspects.iter().any(is_local) {
             return Err(Refusal::Unavailable);
         }
-        let status = self.take_assignment(request.run, &request.context, request.assignment);
-        status.ok_or(Refusal::Unavailable)
+        self.take_assignment(request).ok_or(Refusal::Unavailable)
     }
 
-    pub(super) fn take_assignment(
-        &self,
-        id: RunId,
-        context: &RunContext,
-        mut assignment: Assignment,
-    ) -> Option<WorkerStatus> {
+    pub(super) fn take_assignment(&self, request: Assign) -> Option<WorkerStatus> {
+        let Assign { run: id, owner, ref context, mut assignment } = request;
         self.connect_to_consumers(&assignment.steps);
         let (arrivals, byte_count) = self.accept_values(id, &mut assignment.values);
         let (is_provisional, is_handover) =
@@ -101,6 +112,7 @@ impl Worker {
                 *weak_job = Arc::downgrade(&job);
                 Arc::new(WorkerRun {
                     context: context.clone(),
+                    owner: Mutex::new(owner),
                     serial: self.create_serial(),
                     cancellation: CancellationToken::new(),
                     confirmation: SetOnce::new(),
@@ -118,6 +130,12 @@ impl Worker {
             }
             state.get_status(id)
         })
+    }
+
+    pub(super) fn handle_run_end(&self, EndRun { run, epoch }: EndRun) {
+        if self.state.lock().get_owner(run).epoch <= epoch {
+            self.end_run(run);
+        }
     }
 
     pub(super) fn end_run(&self, id: RunId) {
@@ -146,14 +164,14 @@ impl Worker {
                 let orphaned = state
                     .queue
                     .list_runs()
-                    .filter(|run| is_cut_off || !view.is_up(run.coordinator));
+                    .filter(|run| is_cut_off || !view.is_up(state.get_owner(*run).node));
                 (orphaned.collect::<Vec<_>>(), state.queue.take_silent_runs(SILENCE_TIMEOUT))
             });
             orphaned.into_iter().for_each(|run| self.end_run(run));
             let mut queries: BTreeMap<NodeIndex, Vec<RunId>> = BTreeMap::new();
-            silent
-                .into_iter()
-                .for_each(|run| queries.entry(run.coordinator).or_default().push(run));
+            silent.into_iter().for_each(|run| {
+                queries.entry(self.state.lock().get_owner(run).node).or_default().push(run)
+            });
             for (coordinator, runs) in queries {
                 self.tasks.spawn(self.clone().remove_ended_runs(coordinator, runs));
             }

@@ -10,6 +10,11 @@ const MAX_MESSAGE_ENTRY_COUNT: usize = 8192;
 /// Counts the replacements of a partition's owner. Only the root advances it.
 pub type Epoch = u32;
 
+/// The first epoch that the root of a job's `job_epoch` uses. It exceeds those of earlier roots.
+pub fn compute_first_epoch(job_epoch: u32) -> Epoch {
+    job_epoch.saturating_mul(1 << 16)
+}
+
 /// What an importer needs of a step. Each includes the previous ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum DemandLevel {

@@ -10,7 +10,10 @@ mod seals;
 mod split;
 
 pub(crate) use exchange::Exchange;
-pub use exchange::{Acknowledgement, DemandLevel, EntryWatermark, Epoch, OwnerEntry, OwnerMessage};
+pub use exchange::{
+    Acknowledgement, DemandLevel, EntryWatermark, Epoch, OwnerEntry, OwnerMessage,
+    compute_first_epoch,
+};
 pub use map::{PartitionIndex, PartitionMap, ROOT_PARTITION};
 pub(crate) use seals::SealedCharges;
 pub use seals::{JobSeal, Seal, SealRejection, combine_seals};

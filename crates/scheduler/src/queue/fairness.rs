@@ -122,7 +122,7 @@ mod tests {
 
     /// A ticket's step is its tenant.
     fn push_steps(queue: &mut FairQueue, tenant: u32, step_count: u32) {
-        let ticket = Ticket { run: RunId { coordinator: 0, serial: 0 }, step: tenant };
+        let ticket = Ticket { run: RunId { origin: 0, serial: 0, partition: 0 }, step: tenant };
         for rank in 0..step_count {
             queue.push(create_account(tenant), Turn { depth: Reverse(0), rank, ticket });
         }

@@ -381,6 +381,11 @@ impl<D: QueueData> Queue<D> {
         self.runs.keys().copied()
     }
 
+    /// `None` until the run has had an assignment.
+    pub fn find_attachment(&self, id: RunId) -> Option<&D::Run> {
+        Some(&self.runs.get(&id)?.header.as_ref()?.1)
+    }
+
     pub fn get_status(&mut self, id: RunId) -> Option<(WorkerStatus, &D::Run)> {
         let run = self.runs.get_mut(&id)?;
         run.status.sequence += 1;

@@ -13,7 +13,7 @@ impl QueueData for Data {
     type Hold = Rc<()>;
 }
 
-const RUN: RunId = RunId { coordinator: 0, serial: 0 };
+const RUN: RunId = RunId { origin: 0, serial: 0, partition: 0 };
 const MODULE: Edge = Edge::Object(0);
 const MEGABYTE: u64 = 1 << 20;
 
