@@ -4,7 +4,7 @@ use super::dependencies::{Dependencies, Provenance, RecordSummary, StepError};
 use super::placement::Placement;
 use super::verification::Verification;
 use crate::{AbortReason, Charge, FinishedStep, Ledger, Spending};
-use hashfold_model::{Cost, Hash, Map, Operation, Set, StepIndex};
+use hashfold_model::{Cost, Hash, Map, Operation, StepIndex};
 
 /// A step's events only append to `spending`. The driver passes that to the ledger in batches.
 #[derive(Default)]
@@ -157,18 +157,29 @@ impl Billing {
     /// The demanded applications whose answers the tenant had paid for, in this job or earlier.
     /// The ledger must have no pending read.
     pub fn count_memo_hits(&self, dependencies: &Dependencies, verification: &Verification) -> u64 {
+        let (mut count, mut prefixes) = (0, Vec::new());
+        let steps = dependencies.topology.order().iter().copied();
+        for step in steps.filter(|step| self.is_application(dependencies, *step)) {
+            let state = &dependencies.steps[step];
+            if state.is_paid() {
+                count += 1;
+            } else if state.is_settled() && !self.is_beyond_budget(dependencies, verification, step)
+            {
+                prefixes.push(state.key_prefix);
+            }
+        }
+        count += prefixes.len() as u64;
+        // Each charged key accounts for one step. Sorting avoids a hash table's cache misses.
         let charges = self.ledger.iterate_charges();
-        let prefixes: Vec<u64> = charges.map(|(key, _)| key.get_prefix()).collect();
-        let mut charged_prefixes: Set<u64> = prefixes.into_iter().collect();
-        let is_hit = |step: &&StepIndex| {
-            let state = &dependencies.steps[**step];
-            self.is_application(dependencies, **step)
-                && (state.is_paid()
-                    || state.is_settled()
-                        && !self.is_beyond_budget(dependencies, verification, **step)
-                        && !charged_prefixes.remove(&state.key_prefix))
-        };
-        let count = dependencies.topology.order().iter().filter(is_hit).count() as u64;
+        let mut charged_prefixes = Vec::from_iter(charges.map(|(key, _)| key.get_prefix()));
+        charged_prefixes.sort_unstable();
+        prefixes.sort_unstable();
+        prefixes.dedup();
+        let mut charged_prefixes = charged_prefixes.into_iter().peekable();
+        for prefix in prefixes {
+            while charged_prefixes.next_if(|charged| *charged < prefix).is_some() {}
+            count -= u64::from(charged_prefixes.peek() == Some(&prefix));
+        }
         count.saturating_sub(self.ledger.earlier_bill().execution_count)
     }
 
