@@ -3,7 +3,7 @@
 use super::Jobs;
 use super::bases::Base;
 use crate::coordinator::{RunDriver, RunGoal};
-use crate::storage::Description;
+use crate::storage::{Description, UnconfirmedInputs, check_input_statuses};
 use crate::types::{JobError, list_needed_objects, list_outputs, list_stored_objects};
 use hashfold_control::Lookup;
 use hashfold_model::{Graph, Hash, Kind, Location, Set, StepIndex, StepOrigins};
@@ -63,8 +63,14 @@ pub(super) enum Authorization {
     AllObjects,
 }
 
+/// The stored objects that the preparation of a job has located.
+pub(super) struct LocatedInputs {
+    pub trees: Vec<Hash>,
+    pub unconfirmed: UnconfirmedInputs,
+}
+
 impl Jobs {
-    /// Prunes and plans a job, and returns the trees among the objects that it located. A resumed
+    /// Prunes and plans a job, and returns the objects that it located. A resumed
     /// one was authorized before `Start`, and objects that it cannot locate now are restored later.
     pub(super) async fn prepare_job(
         &self,
@@ -72,7 +78,7 @@ impl Jobs {
         context: RunContext,
         base: Option<(Arc<Base>, StepOrigins)>,
         authorization: Authorization,
-    ) -> Result<(RunDriver, Vec<Hash>), JobError> {
+    ) -> Result<(RunDriver, LocatedInputs), JobError> {
         let RunContext { job, tenant, is_resumed, executes_twice, .. } = context;
         let (base, origins) = base.unzip();
         let topology = base.as_ref().filter(|base| base.shares_template(&description));
@@ -131,7 +137,8 @@ impl Jobs {
         self.coordinator.apply_lookups(&mut progress, lookups).await;
         tracing::debug!(%job, "looked up the steps");
         let stopping = || JobError::Unavailable("the node is stopping".into());
-        let trees = match apply_locations(&mut progress, locating.await.ok_or_else(stopping)?) {
+        let (locations, unconfirmed) = locating.await.ok_or_else(stopping)?;
+        let trees = match apply_locations(&mut progress, locations) {
             Err(_) if is_resumed => Vec::new(),
             result => result?,
         };
@@ -146,7 +153,7 @@ impl Jobs {
         }
         driver.update_plan();
         tracing::debug!(%job, "planned the steps");
-        Ok((driver, trees))
+        Ok((driver, LocatedInputs { trees, unconfirmed }))
     }
 
     /// Locates the objects of the needed steps, and the others that `authorization` covers, apart
@@ -158,7 +165,7 @@ impl Jobs {
         base: Option<Arc<Base>>,
         authorization: Authorization,
         context: RunContext,
-    ) -> Vec<LocatedObject> {
+    ) -> (Vec<LocatedObject>, UnconfirmedInputs) {
         let objects = self.run_in_place(graph.step_count(), || {
             let mut objects = list_needed_objects(&graph, &is_needed);
             let needed_count = objects.len();
@@ -174,11 +181,11 @@ impl Jobs {
             Vec::from_iter(objects.into_iter().enumerate().map(mark_needed))
         });
         let hashes: Vec<Hash> = objects.iter().map(|(_, hash)| *hash).collect();
-        let locations = match context.is_resumed {
-            true => self.locate_in_parts(None, &hashes).await,
+        let (locations, unconfirmed) = match context.is_resumed {
+            true => (self.locate_in_parts(None, &hashes).await, UnconfirmedInputs::default()),
             false => self.storage.locate_job_inputs(context.tenant, &hashes).await,
         };
-        objects.into_iter().zip(locations).collect()
+        (objects.into_iter().zip(locations).collect(), unconfirmed)
     }
 }
 
@@ -190,24 +197,16 @@ fn apply_locations(
     progress: &mut Progress,
     locations: Vec<LocatedObject>,
 ) -> Result<Vec<Hash>, JobError> {
-    let (mut trees, mut unknown, mut unavailable) = (Vec::new(), Vec::new(), None);
-    for ((index, hash), result) in locations {
-        match result {
-            Ok(location) => {
-                trees.extend((location.handle.kind == Kind::Tree).then_some(hash));
-                if let Some(index) = index {
-                    progress.set_object(index, location);
-                }
+    let mut trees = Vec::new();
+    let apply_location = |((index, hash), result): LocatedObject| {
+        let status = result.map(|location| {
+            trees.extend((location.handle.kind == Kind::Tree).then_some(hash));
+            if let Some(index) = index {
+                progress.set_object(index, location);
             }
-            Err(LocateError::NotFound) => unknown.push(hash),
-            Err(LocateError::Unavailable) => unavailable = Some(hash),
-        }
-    }
-    match unavailable {
-        _ if !unknown.is_empty() => Err(JobError::UnknownObjects(unknown)),
-        Some(hash) => {
-            Err(JobError::Unavailable(format!("the record of object {hash} is unreachable")))
-        }
-        None => Ok(trees),
-    }
+        });
+        (hash, status)
+    };
+    check_input_statuses(locations.into_iter().map(apply_location))?;
+    Ok(trees)
 }

@@ -2,7 +2,7 @@
 
 use super::Jobs;
 use super::bases::Base;
-use super::preparation::Authorization;
+use super::preparation::{Authorization, LocatedInputs};
 use crate::coordinator::RunDriver;
 use crate::retention::RemovalGuard;
 use crate::services::{GraphReservation, STEP_STATE_BYTES};
@@ -148,8 +148,10 @@ impl Jobs {
         };
         let listing = self.run_detached(self.clone().list_checked_inputs(tenant, graph.clone()));
         let (prepared, inputs) = tokio::join!(biased; preparing, listing);
+        let mut confirming = None;
         let authorizing = async {
-            let ((driver, trees), mut inputs) = (prepared?, inputs?);
+            let ((driver, LocatedInputs { trees, unconfirmed }), mut inputs) = (prepared?, inputs?);
+            confirming = self.storage.confirm_job_inputs(tenant, unconfirmed);
             if !options.is_evaluation {
                 self.storage.check_queue_memory(&driver.progress, memory.size_bytes)?;
             }
@@ -183,7 +185,10 @@ impl Jobs {
         tracing::debug!(%job, "stored the description");
         let description = encoding.await?;
         let starting = async {
-            let (prepared, inputs) = authorized?;
+            let (mut prepared, inputs) = authorized?;
+            if let Some(confirming) = confirming {
+                prepared.driver.assign_during(confirming).await?;
+            }
             let settings =
                 JobSettings { options: options.clone(), step_count: graph.labels().len() as u64 };
             let spec = JobSpec {

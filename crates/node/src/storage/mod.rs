@@ -14,6 +14,7 @@ mod version_1_deletions;
 
 pub(crate) use attachments::Description;
 pub use locate::{AbsenceProof, ObjectStatus};
+pub(crate) use recent_inputs::{UnconfirmedInputs, check_input_statuses};
 
 use crate::component::{Component, deref_to_services};
 use crate::maintenance::Maintenance;

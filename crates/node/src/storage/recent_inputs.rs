@@ -2,7 +2,8 @@
 //! would otherwise read its record from the same three nodes for each job.
 
 use super::Storage;
-use crate::services::Services;
+use crate::services::{PendingParts, Services};
+use crate::types::JobError;
 use hashfold_model::{Hash, Location, Map, TenantId};
 use hashfold_replication::LocateError;
 use std::sync::Arc;
@@ -32,15 +33,43 @@ impl RecentInputs {
     }
 }
 
+/// Located inputs whose records may be on only one node. A job may name an object whose upload was
+/// interrupted, so it must not start before [`Storage::confirm_job_inputs`] succeeds.
+#[derive(Default)]
+#[must_use]
+pub(crate) struct UnconfirmedInputs(Vec<Hash>);
+
+/// Fails unless every object of `statuses` was located. Unknown objects take precedence.
+pub(crate) fn check_input_statuses(
+    statuses: impl Iterator<Item = (Hash, Result<(), LocateError>)>,
+) -> Result<(), JobError> {
+    let (mut unknown, mut unavailable) = (Vec::new(), None);
+    for (hash, status) in statuses {
+        match status {
+            Ok(()) => {}
+            Err(LocateError::NotFound) => unknown.push(hash),
+            Err(LocateError::Unavailable) => unavailable = Some(hash),
+        }
+    }
+    match unavailable {
+        _ if !unknown.is_empty() => Err(JobError::UnknownObjects(unknown)),
+        Some(hash) => {
+            Err(JobError::Unavailable(format!("the record of object {hash} is unreachable")))
+        }
+        None => Ok(()),
+    }
+}
+
 impl Storage {
     /// Like [`Self::locate_or_restore_objects`], for a submission that has created its guard.
     pub(crate) async fn locate_job_inputs(
         &self,
         tenant: TenantId,
         hashes: &[Hash],
-    ) -> Vec<Result<Location, LocateError>> {
+    ) -> (Vec<Result<Location, LocateError>>, UnconfirmedInputs) {
         if hashes.len() > MAX_CACHED_INPUT_COUNT {
-            return self.locate_and_confirm_inputs(tenant, hashes).await;
+            let results = self.locate_or_restore_objects(tenant, hashes).await;
+            return (results, UnconfirmedInputs(hashes.to_vec()));
         }
         let (epoch, view_version) = (self.get_closed_epoch(tenant), self.get_view().version());
         let create_key = |hash: &Hash| (tenant, epoch, view_version, *hash);
@@ -55,23 +84,48 @@ impl Storage {
         let entries = located.map(|location| (create_key(&location.handle.hash), location.clone()));
         self.recent_inputs.lock().get_locations().extend(entries);
         let mut results = results.into_iter();
-        cached.into_iter().filter_map(|hit| hit.map(Ok).or_else(|| results.next())).collect()
+        let results = cached.into_iter().filter_map(|hit| hit.map(Ok).or_else(|| results.next()));
+        (results.collect(), UnconfirmedInputs::default())
     }
 
-    /// A job may name an object whose upload was interrupted, and must outlast its only record.
+    /// Starts to make the records of `inputs` durable, so that the job's first steps execute meanwhile.
+    /// Returns `None` if there are none.
+    pub(crate) fn confirm_job_inputs(
+        &self,
+        tenant: TenantId,
+        UnconfirmedInputs(hashes): UnconfirmedInputs,
+    ) -> Option<impl Future<Output = Result<(), JobError>> + use<>> {
+        let hashes = Arc::new(Some(hashes).filter(|hashes| !hashes.is_empty())?);
+        let parts = self.start_confirmation(tenant, &hashes, (0..hashes.len() as u32).collect());
+        Some(async move {
+            let statuses = futures::future::join_all(parts).await.into_iter().flatten();
+            check_input_statuses(statuses.map(|(index, status)| (hashes[index as usize], status)))
+        })
+    }
+
+    fn start_confirmation(
+        &self,
+        tenant: TenantId,
+        hashes: &Arc<Vec<Hash>>,
+        indexes: Vec<u32>,
+    ) -> PendingParts<Result<(), LocateError>> {
+        let confirm = move |services: Services, indexes: Vec<u32>, hashes: Vec<Hash>| async move {
+            let statuses = services.replication.confirm_object_records(tenant, &hashes).await;
+            indexes.into_iter().zip(statuses).collect()
+        };
+        self.start_parts(hashes, indexes, confirm)
+    }
+
+    /// Only a confirmed location may be cached, since later jobs do not confirm it.
     async fn locate_and_confirm_inputs(
         &self,
         tenant: TenantId,
         hashes: &[Hash],
     ) -> Vec<Result<Location, LocateError>> {
         let mut results = self.locate_or_restore_objects(tenant, hashes).await;
-        let confirm = move |services: Services, indexes: Vec<u32>, hashes: Vec<Hash>| async move {
-            let statuses = services.replication.confirm_object_records(tenant, &hashes).await;
-            indexes.into_iter().zip(statuses).collect()
-        };
         let indexes = (0..).zip(&results).filter(|(_, result)| result.is_ok());
         let indexes = indexes.map(|(index, _)| index).collect();
-        for part in self.start_parts(&Arc::new(hashes.to_vec()), indexes, confirm) {
+        for part in self.start_confirmation(tenant, &Arc::new(hashes.to_vec()), indexes) {
             for (index, status) in part.await {
                 if let Err(error) = status {
                     results[index as usize] = Err(error);
