@@ -15,6 +15,8 @@ use tokio::time::Instant;
 /// Records are written when this many have settled, after `BATCH_DELAY`, or when no more will come.
 const BATCH_SIZE: usize = 8192;
 const DELEGATED_BATCH_SIZE: usize = 2048;
+/// A batch costs a message for each node, so it grows with the cluster.
+const DELEGATED_RECORDS_PER_NODE: usize = 64;
 const MIN_EARLY_BATCH_SIZE: usize = 16;
 const BATCH_DELAY: Duration = Duration::from_millis(500);
 /// Allows for a write that must replace a slow replica.
@@ -134,8 +136,10 @@ impl RunDriver {
         }
         queue.last_write = now;
         let delegates: Arc<[NodeIndex]> = self.coordinator.list_delegates(count).into();
-        let batch_count =
-            if delegates.is_empty() { 1 } else { count.div_ceil(DELEGATED_BATCH_SIZE) };
+        let node_count = self.coordinator.view.borrow().members().len();
+        let batch_size =
+            (DELEGATED_RECORDS_PER_NODE * node_count).clamp(DELEGATED_BATCH_SIZE, 2 * BATCH_SIZE);
+        let batch_count = if delegates.is_empty() { 1 } else { count.div_ceil(batch_size) };
         // A key's claim and record share a batch, and a range of keys has few holders.
         let select_batch = |key: &Hash| key.select_range(batch_count);
         // In key order, a replica reads each block of its table once.

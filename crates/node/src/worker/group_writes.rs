@@ -6,19 +6,19 @@
 //! failure or conflict, the worker writes the batch itself.
 
 use super::Worker;
-use crate::rpc::{WriteForGroup, WrittenBatch};
+use crate::rpc::{CALL_TIMEOUT, WriteForGroup, WrittenBatch};
 use hashfold_model::{Claim, Hash, NodeIndex, REPLICA_COUNT, StepRecord};
 use smallvec::SmallVec;
 use std::{sync::Arc, time::Duration};
-use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot};
 
 const TURN_MS: u64 = 1000;
 /// A batch with more records than this for each node already fills its messages.
 const MAX_RECORDS_PER_NODE: usize = 8;
 /// An owner waits for further batches about as long as a write takes it.
 const COLLECTION_TIME_PER_NODE: Duration = Duration::from_micros(50);
-const MAX_CONCURRENT_WRITE_COUNT: usize = 2;
-const OWNER_TIMEOUT: Duration = Duration::from_secs(1);
+/// How often a waiting worker checks that its owner answers pings.
+const OWNER_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 type Records = Vec<(Hash, StepRecord)>;
 pub(super) type QueuedBatch = (Records, oneshot::Sender<WrittenBatch>);
@@ -32,8 +32,8 @@ impl Worker {
     ) -> (Vec<StepRecord>, Vec<usize>) {
         let records = Arc::new(create_records());
         if let Some(owner) = self.select_owner(records.len())
-            && let call = self.transport.call(owner, WriteForGroup(records.clone()), OWNER_TIMEOUT)
-            && let Ok(Some(WrittenBatch { changed_records, displaced_indexes })) = call.await
+            && let call = self.call_owner(owner, WriteForGroup(records.clone()))
+            && let Some(WrittenBatch { changed_records, displaced_indexes }) = call.await
         {
             let mut records = Arc::unwrap_or_clone(records);
             changed_records.into_iter().for_each(|(index, record)| records[index].1 = record);
@@ -43,6 +43,19 @@ impl Worker {
         let first_attempt = parking_lot::Mutex::new(Arc::into_inner(records));
         let take_records = || first_attempt.lock().take().unwrap_or_else(&create_records);
         (self.write_records(take_records).await, self.billing.list_displaced_claims(keys.iter()))
+    }
+
+    /// Waits for an owner that is only slow. A direct write contacts most nodes, so it would multiply
+    /// the load that delays the owner.
+    async fn call_owner(&self, owner: NodeIndex, request: WriteForGroup) -> Option<WrittenBatch> {
+        let mut call = std::pin::pin!(self.transport.call(owner, request, CALL_TIMEOUT));
+        loop {
+            match tokio::time::timeout(OWNER_CHECK_INTERVAL, &mut call).await {
+                Ok(reply) => return reply.ok()?,
+                Err(_) if self.transport.is_overdue(owner) => return None,
+                Err(_) => {}
+            }
+        }
     }
 
     /// `None` if the further hop would cost more than the messages that it saves.
@@ -71,19 +84,14 @@ impl Worker {
         receiver.await.ok()
     }
 
+    /// One write runs at a time, so a slower write makes the next one combine more batches.
     pub(super) async fn write_for_group(self, mut receiver: mpsc::UnboundedReceiver<QueuedBatch>) {
-        let permits = Arc::new(Semaphore::new(MAX_CONCURRENT_WRITE_COUNT));
         while let Some(first) = receiver.recv().await {
             let node_count = self.view.borrow().members().len() as u32;
             tokio::time::sleep(COLLECTION_TIME_PER_NODE * node_count).await;
-            let permit = permits.clone().acquire_owned().await;
             let mut batches = vec![first];
             batches.extend(std::iter::from_fn(|| receiver.try_recv().ok()));
-            let worker = self.clone();
-            self.tasks.spawn(async move {
-                worker.write_combined_batches(batches).await;
-                drop(permit);
-            });
+            self.write_combined_batches(batches).await;
         }
     }
 

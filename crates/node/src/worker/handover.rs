@@ -1,13 +1,16 @@
 //! Carries the messages with which idle workers take steps from busy ones.
 
 use super::deliveries::is_pushed;
-use super::{Departure, State, Worker};
+use super::{Departure, Worker};
 use crate::rpc::{Advertise, Assign, CALL_TIMEOUT, RequestSteps, StepReply};
 use hashfold_model::{ClusterView, Edge, NodeIndex};
 use hashfold_scheduler::{Assignment, StepRequest};
 use std::time::Duration;
 use tokio::time::Instant;
 
+/// With a grid, a worker offers its steps to this many of the next workers in its row and in its
+/// column, which need neither a relay nor a new connection.
+const GRID_PEER_COUNT: usize = 2;
 /// The inputs that travel with a handover. The receiver fetches the others.
 const MAX_INLINE_BYTES: u64 = 256 << 10;
 
@@ -15,12 +18,22 @@ fn select_peers(
     view: &ClusterView,
     local_node: NodeIndex,
     near_peer_count: usize,
+    grid_width: Option<NodeIndex>,
 ) -> Vec<NodeIndex> {
     let members = view.members().iter().filter(|member| member.can_execute());
     let mut nodes: Vec<NodeIndex> = members.map(|member| member.index).collect();
     let start = nodes.partition_point(|node| *node < local_node);
     nodes.rotate_left(start);
     nodes.retain(|node| *node != local_node);
+    if let Some(width) = grid_width {
+        let row = nodes.iter().filter(|node| *node / width == local_node / width);
+        let column = nodes.iter().filter(|node| *node % width == local_node % width);
+        let mut peers =
+            Vec::from_iter(row.take(GRID_PEER_COUNT).chain(column.take(GRID_PEER_COUNT)));
+        // The next worker connects all of them, also if few nodes execute.
+        peers.extend(nodes.first().filter(|next| !peers.contains(next)));
+        return peers.into_iter().copied().collect();
+    }
     let is_peer = |offset: usize| offset < near_peer_count || offset.is_power_of_two();
     nodes.into_iter().enumerate().filter(|(offset, _)| is_peer(*offset)).map(|(_, n)| n).collect()
 }
@@ -37,18 +50,13 @@ fn trace_handover(assignment: &Assignment, receiver: NodeIndex) {
     }
 }
 
-impl State {
-    pub(super) fn update_peers(
-        &mut self,
-        view: &ClusterView,
-        local_node: NodeIndex,
-        near_peer_count: usize,
-    ) {
-        self.queue.set_peers(select_peers(view, local_node, near_peer_count));
-    }
-}
-
 impl Worker {
+    /// The workers that are offered any step of this one.
+    pub(super) fn list_peers(&self, view: &ClusterView) -> Vec<NodeIndex> {
+        let near_peer_count = self.options.scale().near_peer_count;
+        select_peers(view, self.index, near_peer_count, self.transport.get_grid_width())
+    }
+
     pub(super) fn advertise_steps(&self, (nodes, wait): (Vec<NodeIndex>, Option<Duration>)) {
         self.transport.multicast(&nodes, Advertise { wait });
     }
@@ -121,7 +129,9 @@ mod tests {
     fn peers_are_all_other_workers_of_a_small_cluster_and_few_of_a_large_one() {
         let create_member = |index| Member { slot_count: 1, ..Member::new_voter(index) };
         let create_view = |count| ClusterView::new(1, (0..count).map(create_member).collect());
-        assert_eq!(select_peers(&create_view(5), 3, 24), [4, 0, 1, 2]);
-        assert_eq!(select_peers(&create_view(3000), 2999, 24).len(), 24 + 7);
+        assert_eq!(select_peers(&create_view(5), 3, 24, None), [4, 0, 1, 2]);
+        assert_eq!(select_peers(&create_view(3000), 2999, 24, None).len(), 24 + 7);
+        assert_eq!(select_peers(&create_view(100), 98, 24, Some(10)), [99, 90, 8, 18]);
+        assert_eq!(select_peers(&create_view(100), 89, 24, Some(10)), [80, 81, 99, 9, 90]);
     }
 }

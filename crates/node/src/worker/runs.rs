@@ -154,7 +154,7 @@ impl Worker {
         loop {
             let view = self.get_view();
             let (orphaned, silent) = self.update_worker(|state| {
-                state.update_peers(&view, self.index, self.options.scale().near_peer_count);
+                state.queue.set_peers(self.list_peers(&view));
                 state.jobs.retain(|_, job| job.strong_count() > 0);
                 if cfg!(debug_assertions) {
                     state.queue.check_invariants();

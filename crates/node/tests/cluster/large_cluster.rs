@@ -136,3 +136,27 @@ async fn worker_with_seconds_of_work_reports_in_rounds() {
         "{report_count} reports in {executing_ms} ms"
     );
 }
+
+/// Relayed messages count once for each hop.
+#[tokio::test(start_paused = true)]
+async fn messages_for_each_step_are_limited_on_100_nodes() {
+    const MAX_MESSAGES_PER_STEP: f64 = 2.2;
+    let mut cluster = Cluster::start_with_options(100, |options| options.check_rate = 0.0).await;
+    let mut lines =
+        create_reduction(7500, |index| format!("spin {} sum {index}", index % 7 * 9000));
+    lines.push(cluster.upload_module("toolbox").await);
+    let count_messages = |cluster: &Cluster| -> u64 {
+        cluster
+            .nodes
+            .values()
+            .map(|node| node.transport().get_traffic_counts().sent_message_count)
+            .sum()
+    };
+    let initial_count = count_messages(&cluster);
+    cluster.run_checked(&lines).await;
+    let messages_per_step = (count_messages(&cluster) - initial_count) as f64 / lines.len() as f64;
+    assert!(
+        messages_per_step < MAX_MESSAGES_PER_STEP,
+        "{messages_per_step} messages for each step"
+    );
+}
