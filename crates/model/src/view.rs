@@ -2,6 +2,7 @@
 
 mod candidates;
 mod domains;
+mod shards;
 
 pub use candidates::{Candidates, SEARCH_WIDTH};
 pub(crate) use domains::ExemptDomains;

@@ -19,7 +19,8 @@ pub use disk::{
 pub use error::{Error, Result};
 pub use log::{Log, LogRecovery};
 pub use objects::{
-    BlobWriter, CHUNK_BYTES, CacheReservation, CacheSpace, ChunkHashes, ChunkRead, ChunkTier,
-    ObjectStore, ObjectStoreOptions, PinGuard, Replica, Retention, StoreUsage, is_large_blob,
+    BlobWriter, CHUNK_BYTES, CacheReservation, CacheSpace, Cell, ChunkHashes, ChunkRead, ChunkTier,
+    ObjectStore, ObjectStoreOptions, PinGuard, Replica, Retention, Shard, ShardWriter, StoreUsage,
+    is_large_blob,
 };
 pub use table::{Table, TableOptions, Update};

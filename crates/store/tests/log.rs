@@ -139,15 +139,13 @@ fn a_real_directory_is_locked_and_has_a_format_version() {
     assert!(matches!(RealDisk::open(&path), Err(Error::Locked { .. })));
     drop(disk);
     let mut disk = RealDisk::open(&path).unwrap();
-    for earlier_name in
-        ["format.hashfold-store-1", "format.hashfold-store-2", "format.hashfold-store-3"]
-    {
-        disk.rename_file("format.hashfold-store-4", earlier_name).unwrap();
+    for earlier_name in (1..5).map(|version| format!("format.hashfold-store-{version}")) {
+        disk.rename_file("format.hashfold-store-5", &earlier_name).unwrap();
         drop(disk);
         disk = RealDisk::open(&path).unwrap();
-        assert_eq!(disk.list_files("format.").unwrap(), ["hashfold-store-4"]);
+        assert_eq!(disk.list_files("format.").unwrap(), ["hashfold-store-5"]);
     }
-    disk.rename_file("format.hashfold-store-4", "format.hashfold-store-5").unwrap();
+    disk.rename_file("format.hashfold-store-5", "format.hashfold-store-6").unwrap();
     drop(disk);
     assert!(matches!(RealDisk::open(&path), Err(Error::UnsupportedFormat { .. })));
 }

@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/upgrade");
-const FORMAT_FILE: &str = "format.hashfold-store-4";
+const FORMAT_FILE: &str = "format.hashfold-store-5";
 const NODE_COUNT: usize = 7;
 
 /// Declares a module for each release, with a test for each check.

@@ -307,7 +307,7 @@ impl<'a> Pass<'a> {
         if !dropped_hashes.is_empty() {
             let dropped_count = dropped_hashes.len() as u64;
             let removed =
-                state.run_blocking(move |state| state.store.remove_objects(&dropped_hashes)).await;
+                state.run_blocking(move |state| state.store.remove_copies(&dropped_hashes)).await;
             self.failure_count += log_storage_error(removed).map_or(dropped_count, |()| 0);
         }
         let failed = replicas.into_iter().filter(|copy| failed_hashes.contains(&copy.handle.hash));

@@ -105,6 +105,12 @@ pub trait DiskFile: Send + Sync {
         self.read_range(offset, length).map(Bytes::from)
     }
 
+    /// Like [`Self::write_at`], but may bypass the page cache. `offset` and the length of `bytes` are
+    /// multiples of 4 KiB.
+    fn write_directly(&self, offset: u64, bytes: &[u8]) -> Result<()> {
+        self.write_at(offset, bytes)
+    }
+
     fn read_range(&self, offset: u64, length: usize) -> Result<Vec<u8>> {
         let mut buffer = Vec::new();
         self.read_exact_at(offset, length, &mut buffer).map(|()| buffer)

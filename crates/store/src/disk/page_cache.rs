@@ -7,7 +7,7 @@ use rustix::fs::{Mode, OFlags};
 use std::fs::File;
 use std::os::fd::AsRawFd;
 
-/// Direct reads need this alignment of their offset, length and buffer.
+/// Direct reads and writes need this alignment of their offset, length and buffer.
 const ALIGNMENT_BYTES: usize = 4096;
 
 /// Whether the page at the aligned `offset` is cached. A read with `RWF_NOWAIT` would start to load it.
@@ -24,9 +24,9 @@ pub fn is_page_cached(file: &File, offset: u64) -> bool {
     status & 1 == 1
 }
 
-/// Opens `file` again for direct reads, if its file system has them.
+/// Opens `file` again for direct reads and writes, if its file system has them.
 pub fn reopen_directly(file: &File) -> Option<File> {
-    let flags = OFlags::RDONLY | OFlags::DIRECT | OFlags::CLOEXEC;
+    let flags = OFlags::RDWR | OFlags::DIRECT | OFlags::CLOEXEC;
     let path = format!("/proc/self/fd/{}", file.as_raw_fd());
     rustix::fs::open(path, flags, Mode::empty()).ok().map(File::from)
 }
@@ -48,4 +48,13 @@ pub fn read_directly(file: &File, offset: u64, length: usize) -> Option<Bytes> {
         unsafe { buffer.set_len(start + length) };
         Bytes::from(buffer).slice(start..)
     })
+}
+
+/// Returns false after any error or short write, which an ordinary write then classifies.
+pub fn write_directly(file: &File, offset: u64, bytes: &[u8]) -> bool {
+    let mut buffer = Vec::<u8>::with_capacity(bytes.len() + ALIGNMENT_BYTES);
+    let start = buffer.as_ptr().addr().wrapping_neg() % ALIGNMENT_BYTES;
+    buffer.resize(start, 0);
+    buffer.extend_from_slice(bytes);
+    rustix::io::pwrite(file, &buffer[start..], offset) == Ok(bytes.len())
 }

@@ -17,9 +17,10 @@ use std::sync::{Arc, OnceLock};
 
 const FORMAT_FILE: &str = "format";
 /// Covers the layout of every file that this crate writes, and of everything stored in them.
-const FORMAT: &str = "hashfold-store-4";
+const FORMAT: &str = "hashfold-store-5";
 /// This release reads these too. Each component converts its own data, and notes its own progress.
-const EARLIER_FORMATS: [&str; 3] = ["hashfold-store-1", "hashfold-store-2", "hashfold-store-3"];
+const EARLIER_FORMATS: [&str; 4] =
+    ["hashfold-store-1", "hashfold-store-2", "hashfold-store-3", "hashfold-store-4"];
 
 pub struct RealDisk {
     path: PathBuf,
@@ -181,7 +182,7 @@ impl Disk for RealDisk {
 
 struct RealFile {
     file: File,
-    /// Opened at the first direct read.
+    /// Opened at the first direct read or write.
     #[cfg_attr(not(target_os = "linux"), expect(dead_code))]
     direct_file: OnceLock<Option<File>>,
     name: String,
@@ -264,6 +265,14 @@ impl DiskFile for RealFile {
         let file = self.direct_file.get_or_init(|| page_cache::reopen_directly(&self.file));
         let bytes = file.as_ref().and_then(|file| page_cache::read_directly(file, offset, length));
         bytes.map_or_else(|| self.read_range(offset, length).map(Into::into), Ok)
+    }
+
+    #[cfg(target_os = "linux")]
+    fn write_directly(&self, offset: u64, bytes: &[u8]) -> Result<()> {
+        match self.direct_file.get_or_init(|| page_cache::reopen_directly(&self.file)) {
+            Some(file) if page_cache::write_directly(file, offset, bytes) => Ok(()),
+            _ => self.write_at(offset, bytes),
+        }
     }
 
     #[cfg(target_os = "linux")]

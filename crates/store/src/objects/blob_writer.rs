@@ -95,7 +95,11 @@ impl BlobWriter {
     /// Blocks. Chunks may arrive in any order, from any thread, and more than once. Each has
     /// [`CHUNK_BYTES`] bytes, except the last.
     pub fn write_chunk(&self, index: u64, bytes: Bytes) -> Result<()> {
-        let hash = self.compute_chunk_hash(index, &bytes)?;
+        self.write_hashed_chunk(index, self.compute_chunk_hash(index, &bytes)?, bytes)
+    }
+
+    /// Like [`Self::write_chunk`], for a caller that has computed the chunk's `hash` from `bytes`.
+    pub fn write_hashed_chunk(&self, index: u64, hash: Hash, bytes: Bytes) -> Result<()> {
         let mut state = ChunkState { hash, length: bytes.len() as u32, is_written: false };
         // The index is claimed first, so that different bytes can never overwrite a chunk.
         let phase = self.0.phase.lock();

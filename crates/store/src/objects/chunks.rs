@@ -83,7 +83,7 @@ impl ChunkHashes {
         check_hash(self.get_chunk_hash(index), actual)
     }
 
-    pub(super) fn get_chunk_hash(&self, index: u64) -> Hash {
+    pub fn get_chunk_hash(&self, index: u64) -> Hash {
         Hash(self.bytes.as_chunks().0[index as usize])
     }
 }

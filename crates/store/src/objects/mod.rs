@@ -1,4 +1,4 @@
-//! Verified objects: durable replicas, and a bounded cache that survives a restart.
+//! Verified objects: durable replicas and shards, and a bounded cache that survives a restart.
 //!
 //! Small objects share segment files, and a large blob has its own file. Every byte read from the
 //! disk is checked against its hash; a damaged copy is dropped and reads as absent.
@@ -18,6 +18,7 @@ mod read;
 mod record;
 mod reservation;
 mod segments;
+mod shards;
 mod space;
 mod spilling;
 mod write;
@@ -27,6 +28,7 @@ pub use chunks::{CHUNK_BYTES, ChunkHashes, is_large_blob};
 pub use lifetimes::PinGuard;
 pub use read::{ChunkRead, ChunkTier};
 pub use reservation::CacheReservation;
+pub use shards::{Cell, Shard, ShardWriter};
 pub use space::CacheSpace;
 
 use crate::background::{Shutdown, ShutdownGuard};
@@ -107,6 +109,8 @@ impl Replica {
 pub struct StoreUsage {
     pub durable_bytes: u64,
     pub durable_count: u64,
+    /// `durable_bytes` and `durable_count` include the shards.
+    pub shard_count: u64,
     pub disk_cache_bytes: u64,
     pub memory_cache_bytes: u64,
 }
@@ -127,6 +131,7 @@ struct Shared {
     durable_segments: SegmentSet,
     cache_segments: SegmentSet,
     blobs: BlobSet,
+    shards: shards::ShardSet,
     memory: Cache<MemoryKey, MemoryValue>,
     recent_reads: RecentReads,
     /// Selected by hash and index, and held while a chunk is read into `memory`.
@@ -165,6 +170,7 @@ impl ObjectStore {
         };
         let shared = Arc::new(Shared {
             blobs: BlobSet::open(&disk, &options.name, access_counter.clone())?,
+            shards: shards::ShardSet::open(&disk, &options.name)?,
             durable_segments: open_segments(true)?,
             cache_segments: open_segments(false)?,
             memory: Cache::new(options.memory_cache_bytes),
@@ -267,9 +273,11 @@ impl Shared {
     fn get_usage(&self) -> StoreUsage {
         let (blobs, durable) = (self.blobs.get_usage(), self.durable_segments.get_totals());
         let cache = self.cache_segments.get_totals();
+        let (shard_count, shard_bytes) = self.shards.get_totals();
         StoreUsage {
-            durable_bytes: blobs.durable_bytes + durable.live_bytes,
-            durable_count: blobs.durable_count + durable.live_count,
+            durable_bytes: blobs.durable_bytes + durable.live_bytes + shard_bytes,
+            durable_count: blobs.durable_count + durable.live_count + shard_count,
+            shard_count,
             disk_cache_bytes: blobs.disk_cache_bytes + cache.indexed_length,
             memory_cache_bytes: self.memory.get_weight()
                 + self.lifetimes.table.read().unwritten_bytes(),

@@ -112,9 +112,16 @@ impl ObjectStore {
         self.shared.tasks.run_blocking(verify).await
     }
 
-    /// Removes cached and durable copies. Durable records are erased, and segment space is
-    /// reclaimed, in the background.
+    /// Removes all copies and shards of the objects.
     pub fn remove_objects(&self, hashes: &[Hash]) -> Result<()> {
+        let mut shards = hashes.iter().flat_map(|hash| self.find_shards(hash));
+        shards.try_for_each(|shard| self.remove_shard(&shard.get_id()))?;
+        self.remove_copies(hashes)
+    }
+
+    /// Removes cached and durable copies, but no shards. Durable records are erased, and segment
+    /// space is reclaimed, in the background.
+    pub fn remove_copies(&self, hashes: &[Hash]) -> Result<()> {
         let shared = &self.shared;
         let _spilling = shared.spill_state.lock();
         for hash in hashes {
