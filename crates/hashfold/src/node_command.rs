@@ -243,6 +243,9 @@ fn create_node_options(
         execution_stack_bytes: hashfold_sandbox::EXECUTION_STACK_BYTES,
         ..defaults
     };
+    if let Some(step_count) = configuration.min_partitioned_step_count {
+        options.control.tuning.scale.min_partitioned_step_count = step_count;
+    }
     if configuration.places_randomly {
         options.placement = PlacementPolicy::Random;
     }

@@ -34,6 +34,8 @@ pub struct ScaleOptions {
     /// With this many workers, the coordinator of a large run has no time to execute steps. It is
     /// at least 3, so that one of the other workers can check another.
     pub dedicated_coordinator_worker_count: usize,
+    /// A job that must execute this many steps is divided among owners.
+    pub min_partitioned_step_count: usize,
 }
 
 impl Default for ScaleOptions {
@@ -48,6 +50,7 @@ impl Default for ScaleOptions {
             min_delegated_record_count: 256,
             near_peer_count: 24,
             dedicated_coordinator_worker_count: 48,
+            min_partitioned_step_count: usize::MAX,
         }
     }
 }

@@ -32,6 +32,8 @@ macro_rules! define_rpc {
     };
 }
 
+pub mod partitions;
+
 #[derive(Serialize, Deserialize)]
 pub struct Assign {
     pub run: RunId,

@@ -31,15 +31,15 @@ pub use messages::{
     StepRequest, StepResult, TINY_VALUE_BYTES, ValueId, WorkerStatus,
 };
 pub use partition::{
-    Acknowledgement, DemandLevel, EntryWatermark, Epoch, Export, Import, JobSeal, OwnerEntry,
-    OwnerMessage, Partition, PartitionIndex, PartitionMap, PlannedStep, ROOT_PARTITION, Seal,
-    SealRejection, combine_seals, compute_first_epoch,
+    Acknowledgement, DemandLevel, Epoch, Export, Import, JobSeal, OwnerEntry, OwnerMessage,
+    Partition, PartitionIndex, PartitionMap, PlannedStep, ROOT_PARTITION, Seal, SealRejection,
+    combine_seals, compute_first_epoch,
 };
 pub use placement::{DiskShortage, WaitReason};
 pub use planner::{PlacementPolicy, Plan, Planner, PlanningState, WorkerCapacity};
 pub use progress::{
-    CheckPurpose, ComputationRecord, Inheritance, Lender, Manifest, Progress, RecordSummary,
-    StepError, StepResolution, ValueRequests,
+    Blocker, CheckPurpose, ComputationRecord, Inheritance, Lender, Manifest, PartitionOutcomes,
+    Progress, RecordSummary, RunStatus, StepError, StepResolution, ValueRequests,
 };
 pub use queue::{
     Arrival, Completion, Delivery, Departure, Effects, Fetch, Occupancy, ProducedValue, Queue,

@@ -101,6 +101,21 @@ impl Topology {
         order
     }
 
+    /// Keeps the steps that satisfy `is_kept`, their edges, and the targets of those.
+    pub(crate) fn restrict_to_steps(&self, is_kept: impl Fn(StepIndex) -> bool) -> Self {
+        let (mut consumer_starts, mut consumers) = (vec![0], Vec::new());
+        let mut is_demanded = self.is_demanded.clone();
+        for (step, is_demanded) in (0..).zip(&mut is_demanded) {
+            let start = consumers.len();
+            consumers.extend(self.get_consumers(step).iter().filter(|step| is_kept(**step)));
+            consumer_starts.push(consumers.len() as u32);
+            *is_demanded &= is_kept(step) || consumers.len() > start;
+        }
+        let order = self.order.iter().copied().filter(|step| is_demanded[*step as usize]).collect();
+        let object_consumer_counts = self.object_consumer_counts.clone();
+        Self { order, is_demanded, consumer_starts, consumers, object_consumer_counts }
+    }
+
     pub fn order(&self) -> &[StepIndex] {
         &self.order
     }

@@ -84,6 +84,7 @@ fn draw_scale_options(seed: u64) -> ScaleOptions {
     ] {
         *threshold = random.choose_value([low_value, *threshold, *threshold]);
     }
+    scale.min_partitioned_step_count = 2;
     scale
 }
 

@@ -108,6 +108,9 @@ pub struct NodeArguments {
     /// The share of executions repeated on another node, from 0 to 1 [default: 0.01]
     #[arg(long, env = "HASHFOLD_CHECK_RATE", value_name = "SHARE")]
     check_rate: Option<f64>,
+    /// Several nodes coordinate a job that executes this many steps [default: 16384]
+    #[arg(long, env = "HASHFOLD_MIN_PARTITIONED_STEPS", value_name = "COUNT")]
+    min_partitioned_steps: Option<usize>,
     /// Ignore data locations, only to measure what planning gains [default: false]
     #[arg(long, env = "HASHFOLD_RANDOM_PLACEMENT", value_name = "BOOL")]
     random_placement: Option<bool>,
@@ -142,6 +145,7 @@ pub struct Configuration {
     pub execution_timeout: Option<Duration>,
     pub check_rate: Option<f64>,
     pub compilation_limits: CompilationLimits,
+    pub min_partitioned_step_count: Option<usize>,
     pub places_randomly: bool,
     pub pulls_from_holders: bool,
     pub compiler: Compiler,
@@ -282,6 +286,7 @@ impl NodeArguments {
             execution_timeout,
             check_rate,
             compilation_limits,
+            min_partitioned_step_count: self.min_partitioned_steps.or(file.min_partitioned_steps),
             places_randomly: self.random_placement.or(file.random_placement).unwrap_or(false),
             pulls_from_holders: self.pull_from_holders.or(file.pull_from_holders).unwrap_or(false),
             compiler: self.compiler.or(file.compiler).unwrap_or_default(),

@@ -26,7 +26,7 @@ impl RunChannels {
     }
 
     /// Returns whether a driver received `event`, or `None` if `run` has no channel.
-    fn send_event(&self, run: RunId, event: Event) -> Option<bool> {
+    pub fn send_event(&self, run: RunId, event: Event) -> Option<bool> {
         self.0.lock().get(&run).map(|(_, sender)| sender.send(event).is_ok())
     }
 }

@@ -3,15 +3,17 @@
 use super::Coordinator;
 use super::borrowing::BorrowedValues;
 use super::channels::RunChannel;
+use super::partitions::{PartitionEvent, PartitionFailure, Partitions};
 use super::persistence::PersistenceQueue;
 use super::records::RecordQueue;
 use super::settlement::ClaimBaseline;
+use crate::rpc::partitions::LocatedInputs;
 use crate::rpc::{Assign, CALL_TIMEOUT, EndRun, Persistence};
 use crate::services::{Hold, Release};
-use hashfold_model::{Hash, Location, Map, NodeIndex, NodeList, Resources, StepIndex};
+use hashfold_model::{Hash, Map, NodeIndex, NodeList, Resources, StepIndex};
 use hashfold_scheduler::{
-    Epoch, PaymentStatus, Progress, RecordedCost, Refusal, Report, RunId, RunOwner, Spending,
-    WaitReason, WorkerStatus,
+    Epoch, PaymentStatus, Progress, ROOT_PARTITION, RecordedCost, Refusal, Report, RunId, RunOwner,
+    Spending, WaitReason, WorkerStatus,
 };
 use hashfold_store::PinGuard;
 use std::{
@@ -19,7 +21,8 @@ use std::{
     sync::Arc,
     time::Duration,
 };
-use tokio::{sync::mpsc, time::Instant};
+use tokio::sync::{SetOnce, mpsc};
+use tokio::time::Instant;
 
 const MINIMUM_TICK: Duration = Duration::from_millis(10);
 const MAXIMUM_TICK: Duration = Duration::from_millis(100);
@@ -54,7 +57,16 @@ pub(crate) enum Event {
     CostsRead(Vec<(Hash, RecordedCost)>),
     Persisted(NodeIndex, Vec<(StepIndex, Persistence)>),
     Borrowed(BorrowedValues),
-    Located { locations: Vec<(u32, Location)>, lost_hashes: hashfold_model::Set<Hash> },
+    Located(LocatedInputs),
+    Partition(PartitionEvent),
+}
+
+/// The state of a run after one batch of events.
+#[derive(PartialEq, Eq)]
+pub(super) enum Turn {
+    Running,
+    Complete,
+    Stopped,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -76,7 +88,11 @@ pub(crate) struct RunDriver {
     pub(super) id: RunId,
     pub(super) epoch: Epoch,
     sender: mpsc::UnboundedSender<Event>,
-    receiver: mpsc::UnboundedReceiver<Event>,
+    pub(super) receiver: mpsc::UnboundedReceiver<Event>,
+    /// The first plan is divided among owners if it is large enough.
+    pub may_split: bool,
+    pub(super) partitions: Option<Box<Partitions>>,
+    pub(super) partition_failure: Arc<SetOnce<PartitionFailure>>,
     dedication: Option<Arc<()>>,
     /// A step may fit only on this node, so it is a worker for the rest of the run.
     needs_local_worker: bool,
@@ -84,7 +100,7 @@ pub(crate) struct RunDriver {
     unconfirmed_workers: BTreeSet<NodeIndex>,
     /// They wait while workers are sent their next steps.
     reports: VecDeque<Event>,
-    start_time: Instant,
+    pub(super) start_time: Instant,
     next_tick: Instant,
     next_replanning: Instant,
     next_state_log: Instant,
@@ -129,6 +145,9 @@ impl RunDriver {
             epoch,
             sender,
             receiver,
+            may_split: false,
+            partitions: None,
+            partition_failure: Arc::default(),
             dedication: None,
             needs_local_worker: false,
             unconfirmed_workers: BTreeSet::new(),
@@ -158,10 +177,30 @@ impl RunDriver {
     /// Runs until the outputs and checks are complete and recorded, or until `should_stop`, which
     /// is called after each batch of events. Returns whether the run is complete.
     pub async fn drive(&mut self, mut should_stop: impl FnMut(&mut Progress) -> bool) -> bool {
+        self.confirm_workers();
+        self.continue_partitions();
+        let mut events = Vec::new();
+        loop {
+            match self.run_turn(&mut events, &mut should_stop) {
+                Turn::Running => self.wait_for_events(&mut events).await,
+                turn => return turn == Turn::Complete,
+            }
+        }
+    }
+
+    /// Tells the workers that have provisional assignments that the job has started.
+    pub(super) fn confirm_workers(&mut self) {
         for node in std::mem::take(&mut self.unconfirmed_workers) {
             self.progress.request_contact(node);
         }
-        let mut events = Vec::new();
+    }
+
+    /// Handles `events`, and starts the calls that are due.
+    pub(super) fn run_turn(
+        &mut self,
+        events: &mut Vec<Event>,
+        mut should_stop: impl FnMut(&mut Progress) -> bool,
+    ) -> Turn {
         loop {
             let now = Instant::now();
             self.progress.set_time(now - self.start_time);
@@ -177,7 +216,7 @@ impl RunDriver {
             }
             self.post_charges();
             if should_stop(&mut self.progress) {
-                return false;
+                return Turn::Stopped;
             }
             self.update_plan();
             self.send_assignments(false);
@@ -185,25 +224,34 @@ impl RunDriver {
             self.locate_objects();
             self.read_costs();
             self.write_records(now, false);
-            if self.progress.is_finished() && self.records.is_empty() {
-                if !self.reconfirm_outputs() {
-                    return true;
-                }
-                continue;
+            self.send_entries();
+            if !(self.progress.is_finished()
+                && self.records.is_empty()
+                && self.are_partitions_complete())
+            {
+                return Turn::Running;
             }
-            if self.reports.is_empty() {
-                let receiving = self.receiver.recv_many(&mut events, usize::MAX);
-                tokio::time::timeout_at(self.next_tick, receiving).await.ok();
-            } else {
-                tokio::task::yield_now().await;
-                events.extend(std::iter::from_fn(|| self.receiver.try_recv().ok()));
+            if !self.reconfirm_outputs() {
+                return Turn::Complete;
             }
         }
     }
 
+    /// Waits until the next turn is due. Dropping the future loses no event.
+    pub(super) async fn wait_for_events(&mut self, events: &mut Vec<Event>) {
+        if self.reports.is_empty() {
+            let receiving = self.receiver.recv_many(events, usize::MAX);
+            tokio::time::timeout_at(self.next_tick, receiving).await.ok();
+        } else {
+            tokio::task::yield_now().await;
+            events.extend(std::iter::from_fn(|| self.receiver.try_recv().ok()));
+        }
+    }
+
     /// Handles the oldest reports, until they have had `step_count` steps.
-    fn handle_reports(&mut self, mut step_count: usize, now: Instant) {
+    pub(super) fn handle_reports(&mut self, mut step_count: usize, now: Instant) {
         while step_count > 0
+            && !self.is_stopped()
             && let Some(event) = self.reports.pop_front()
         {
             if let Event::Report(_, report) = &event {
@@ -242,6 +290,7 @@ impl RunDriver {
         loop {
             self.read_costs();
             self.write_records(Instant::now(), true);
+            self.send_entries();
             if self.records.is_empty() && self.records.pending_read_count == 0 {
                 return;
             }
@@ -289,8 +338,10 @@ impl RunDriver {
         });
     }
 
-    fn handle_event(&mut self, event: Event, now: Instant) {
+    pub(super) fn handle_event(&mut self, event: Event, now: Instant) {
         match event {
+            Event::Report(..) if self.is_stopped() => self.reports.push_back(event),
+            Event::Partition(event) => self.handle_partition_event(event),
             Event::Report(node, report) => {
                 self.last_report = now;
                 self.progress.handle_report(node, Arc::unwrap_or_clone(report));
@@ -318,13 +369,13 @@ impl RunDriver {
                 // Workers may be idle until the plan that this survey belongs to.
                 self.next_replanning = now;
             }
-            Event::Located { locations, lost_hashes } => {
+            Event::Located(LocatedInputs { locations, lost_hashes }) => {
                 self.is_locating = false;
                 self.progress.finish_locating();
                 locations
                     .into_iter()
                     .for_each(|(i, location)| self.progress.set_object(i, location));
-                self.progress.fail_readers(&lost_hashes);
+                self.progress.fail_readers(&lost_hashes.into_iter().collect());
             }
         }
     }
@@ -338,7 +389,9 @@ impl RunDriver {
             && step_count >= 16 * workers.len();
         // Two other workers remain, so that one can check the other.
         let lacks_memory = workers.len() >= 3 && self.coordinator.lacks_queue_memory(step_count);
-        let prefers_dedication = (lacks_time || lacks_memory) && !self.progress.context().is_check;
+        let prefers_dedication = (lacks_time && self.id.partition == ROOT_PARTITION
+            || lacks_memory)
+            && !self.progress.context().is_check;
         let (local_node, capacities) =
             (self.coordinator.index, self.coordinator.control.get_capacities());
         let get_capacity = |node| capacities.get(&node).copied().unwrap_or(Resources::UNBOUNDED);
@@ -456,6 +509,7 @@ impl RunDriver {
         {
             return;
         }
+        self.split_run(is_provisional);
         while let Some((worker, mut assignment)) = self.progress.poll_assignment() {
             assignment.is_provisional = is_provisional;
             let context = self.progress.context().clone();
@@ -490,8 +544,11 @@ impl Drop for RunDriver {
             self.coordinator.close_channel(run, epoch);
             self.coordinator.transport.multicast(&self.list_workers(), EndRun { run, epoch });
         }
-        if !std::thread::panicking() {
-            self.coordinator.start_sample(&self.progress, self.start_time);
+        match self.id.partition {
+            _ if std::thread::panicking() => {}
+            ROOT_PARTITION if self.is_root() => self.end_partitions(),
+            ROOT_PARTITION => self.coordinator.start_sample(&self.progress, self.start_time),
+            _ => {}
         }
     }
 }

@@ -3,12 +3,13 @@
 use super::Coordinator;
 use super::driver::{Event, RunDriver};
 use crate::billing::{Ownership, Payments};
+use crate::rpc::partitions::LocatedInputs;
 use crate::services::PendingParts;
 use futures::future::{FutureExt, join_all};
 use hashfold_model::{DiagnosticBudget, Graph, Hash, Kind, Location, Map, Object, StepIndex};
 use hashfold_replication::Effort;
 use hashfold_scheduler::{
-    LazyLimits, Progress, RecordSummary, RunContext, Topology, mark_ancestors,
+    LazyLimits, Progress, ROOT_PARTITION, RecordSummary, RunContext, Topology, mark_ancestors,
 };
 use std::{sync::Arc, time::Duration};
 
@@ -222,8 +223,15 @@ impl RunDriver {
         }
         let mut missing: Vec<Hash> = self.progress.take_missing_objects().into_iter().collect();
         let mut indexes: Vec<u32> = self.progress.unlocated_objects().iter().copied().collect();
+        let requests = self.take_input_requests();
+        requests.add_objects(&mut missing, &mut indexes);
         if missing.is_empty() && indexes.is_empty() {
             return;
+        }
+        self.is_locating = true;
+        self.progress.start_locating();
+        if self.id.partition != ROOT_PARTITION {
+            return self.request_inputs(missing, indexes);
         }
         let (coordinator, graph) = (self.coordinator.clone(), self.progress.graph().clone());
         let (hashes, context) = (self.progress.hashes().clone(), self.progress.context().clone());
@@ -231,8 +239,6 @@ impl RunDriver {
         self.location_attempt_count += 1;
         let checks_loss =
             context.depth == 0 && self.location_attempt_count > MAX_UNCHECKED_ATTEMPT_COUNT;
-        self.is_locating = true;
-        self.progress.start_locating();
         // The cache may have no room for the literals that one step fetches.
         let literals = graph.literals().iter().filter(|_| self.pins.is_empty());
         let literal_hashes: Vec<Hash> =
@@ -274,7 +280,11 @@ impl RunDriver {
             }
             let located = (indexes.into_iter().zip(results))
                 .filter_map(|(index, result)| Some((index, result.ok()?)));
-            Event::Located { locations: located.chain(literals).collect(), lost_hashes }
+            let locations = located.chain(literals).collect();
+            let located =
+                LocatedInputs { locations, lost_hashes: lost_hashes.into_iter().collect() };
+            requests.send_replies(&located);
+            Event::Located(located)
         });
     }
 }

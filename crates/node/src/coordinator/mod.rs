@@ -7,6 +7,7 @@ mod driver;
 mod inputs;
 mod lazy_limits;
 mod nested;
+mod partitions;
 mod persistence;
 mod records;
 mod sampling;
@@ -17,6 +18,7 @@ mod thunk_samples;
 pub(crate) use driver::{RunDriver, RunGoal};
 pub(crate) use lazy_limits::ThunkLimits;
 pub(crate) use nested::{Evaluated, NestedRequest, ThunkCache};
+pub(crate) use partitions::{PartitionFailure, PendingManifest};
 pub(crate) use sampling::ABANDONMENT_CHECK_INTERVAL;
 
 use crate::billing::Billing;
@@ -42,6 +44,7 @@ pub(crate) struct CoordinatorParts {
     pub billing: Billing,
     pub fault_log: FaultLog,
     channels: channels::RunChannels,
+    owned_partitions: partitions::OwnedPartitions,
     /// Each run that leaves this node no time for steps has a clone.
     dedication: Arc<()>,
     pub samples: RunningSamples,
@@ -65,6 +68,7 @@ impl Coordinator {
             billing: billing.clone(),
             fault_log: fault_log.clone(),
             channels: Default::default(),
+            owned_partitions: Default::default(),
             dedication: Arc::default(),
             samples: RunningSamples::default(),
             nested_awaits: NestedAwaits::default(),
@@ -82,6 +86,7 @@ impl Coordinator {
     fn register_handlers(&self) {
         self.register_sample_handler();
         self.register_channel_handlers();
+        self.register_partition_handlers();
         self.register(|coordinator, _, DelegateRecords(records)| async move {
             coordinator.write_delegated_records(records).await
         });

@@ -87,7 +87,9 @@ impl Coordinator {
 impl RunDriver {
     /// The outputs that count as durable had three replicas in the view of this version.
     pub fn get_confirmed_view_version(&self) -> u64 {
-        self.persistence.confirmed_view_version
+        self.persistence
+            .confirmed_view_version
+            .min(self.find_sealed_view_version().unwrap_or(u64::MAX))
     }
 
     pub(super) fn record_lost_holders(&mut self) {

@@ -62,7 +62,9 @@ impl Coordinator {
     /// The command that goes with the `Finish` of the run's job, if this node has checks to do for it.
     pub(crate) fn create_sample_command(&self, progress: &Progress) -> Option<Command> {
         let job = progress.context().job;
+        // A root learns only afterwards which of its steps are sampled.
         let has_sample = self.samples.contains_job(job)
+            || progress.is_root() && progress.has_sampling()
             || !progress.sample_executed_steps().is_empty()
             || !progress.group_awaiting_steps().is_empty();
         has_sample.then_some(Command::Review(ReviewCommand::BeginSample(job)))

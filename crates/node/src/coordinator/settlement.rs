@@ -144,18 +144,28 @@ impl RunDriver {
         })
     }
 
-    /// Call it after `flush_records`. The ledger's totals are the job's price once this is settled.
+    /// The earliest placement in which unconfirmed claims were compared, in any sealed partition.
+    pub(super) fn find_baseline_log_index(&self) -> Option<u64> {
+        let ClaimBaseline { placement_log_index, is_confirmed, .. } = self.claim_baseline;
+        let own_index = (!is_confirmed).then_some(placement_log_index);
+        own_index.into_iter().chain(self.find_sealed_baseline()).min()
+    }
+
+    /// Call it after `flush_records` and `seal_partitions`.
+    /// The ledger's totals are the job's price once this is settled.
     pub async fn seal_settlement(&mut self) -> Result<Settlement, JobError> {
         let job = self.progress.context().job;
         let ledger = self.progress.ledger_mut();
         if ledger.is_overdrawn() {
             return Err(JobError::Unavailable("an earlier run has spent the budget".into()));
         }
-        let (statements, conflicting_claims) = ledger.seal_statements();
-        let (ordinal, payment) =
-            (ledger.payment_count(), create_payment(self.compute_payment_bill()));
-        let ClaimBaseline { placement_log_index, is_confirmed, .. } = self.claim_baseline;
-        let baseline_log_index = (!is_confirmed).then_some(placement_log_index);
+        let (ordinal, own_statements) = (ledger.payment_count(), ledger.seal_statements());
+        let ((statements, conflicting_claims), bill) = match self.progress.find_job_seal().cloned()
+        {
+            Some(seal) => ((seal.statements, seal.conflicting_claims), seal.bill),
+            None => (own_statements, self.compute_payment_bill()),
+        };
+        let (payment, baseline_log_index) = (create_payment(bill), self.find_baseline_log_index());
         let verification = Verification { baseline_log_index, ..Verification::default() };
         Ok(Settlement { job, ordinal, payment, statements, conflicting_claims, verification })
     }

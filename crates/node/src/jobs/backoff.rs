@@ -11,7 +11,7 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep, sleep_until};
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
-const FIRST_DELAYED_EPOCH: u32 = 3;
+pub(super) const FIRST_DELAYED_EPOCH: u32 = 3;
 /// Half of it exceeds the time for which a cancelled job is prepared. So a job that crashes nodes
 /// while it is loaded still ends.
 const MAX_DELAY: Duration = Duration::from_secs(64);

@@ -5,7 +5,7 @@
 
 use super::Jobs;
 use super::submission::ReceivedGraph;
-use crate::coordinator::RunDriver;
+use crate::coordinator::{PendingManifest, RunDriver};
 use crate::rpc::{CALL_TIMEOUT, SubmitChanges};
 use crate::storage::Description;
 use crate::types::{GraphChanges, JobError, JobOptions, list_stored_objects};
@@ -23,7 +23,7 @@ pub(super) struct Base {
     description: Description,
     /// See `PreparedJob::verified_trees`.
     verified_trees: Option<Vec<Hash>>,
-    pub manifest: Arc<Manifest>,
+    manifest: PendingManifest,
     /// The manifest counts only if the job has ended with this report.
     report: Attachment,
     fault_count: u64,
@@ -66,6 +66,7 @@ impl Jobs {
             return Err(JobError::NotFound);
         }
         let base = self.find_base(tenant, changes.base)?.ok_or(JobError::NotFound)?;
+        base.manifest.clone().await.ok_or(JobError::NotFound)?;
         let jobs = self.clone();
         self.run_detached(async move {
             let Description { graph, hashes } = &base.description;
@@ -113,7 +114,7 @@ impl Jobs {
     /// Call it while proposing `finish`, whose `Publish` expects `fault_count`.
     pub(super) fn save_base(
         &self,
-        driver: &RunDriver,
+        driver: &mut RunDriver,
         verified_trees: Option<&[Hash]>,
         finish: Command,
         fault_count: u64,
@@ -126,7 +127,7 @@ impl Jobs {
             return;
         }
         let RunContext { job, suspects, .. } = progress.context().clone();
-        let manifest = self.run_in_place(graph.step_count(), || progress.create_manifest()).into();
+        let manifest = driver.request_manifest();
         let (description, view_version) =
             (Description { graph, hashes }, driver.get_confirmed_view_version());
         let mut bases = self.bases.lock();
@@ -162,11 +163,15 @@ impl Jobs {
         let is_current =
             base.fault_count == self.get_faults().count() && base.suspects == context.suspects;
         (is_current && !context.executes_twice)
-            .then(|| Inheritance { manifest: base.manifest.clone(), origins })
+            .then(|| Inheritance { manifest: base.get_manifest().clone(), origins })
     }
 }
 
 impl Base {
+    pub fn get_manifest(&self) -> &Arc<Manifest> {
+        self.manifest.peek().and_then(Option::as_ref).expect("`start_from_base` has awaited it")
+    }
+
     /// The blobs that were the tenant's when the job started, and are until they have a tombstone.
     /// A literal is not among them, and neither is a tree, whose entries a later job must guard.
     pub fn list_verified_blobs(&self) -> Set<Hash> {

@@ -1,12 +1,13 @@
 //! A job's coordinator, from its first plan to `Publish` and `Finish`.
 
 use super::Jobs;
+use super::backoff::FIRST_DELAYED_EPOCH;
 use super::preparation::Authorization;
 use super::report::{ProgressObserver, build_report};
 use super::submission::PreparedJob;
 use super::supervisor::LiveJob;
 use crate::billing::sum_payments;
-use crate::coordinator::RunDriver;
+use crate::coordinator::{PartitionFailure, RunDriver};
 use crate::logging::LogError;
 use crate::services::GraphReservation;
 use crate::types::{AnswerStatus, JobError, JobOptions, JobSettings, StoredReport};
@@ -35,6 +36,8 @@ enum Restart {
     NewDoubt,
     /// A late payment of an earlier run leaves too little of the budget for the run's claims.
     LatePayment,
+    /// It counts as a failure of the coordinator, since the job may be what stops the owners.
+    LostPartition,
 }
 
 /// Runs `future` until `timeout` after the job's cancellation.
@@ -72,6 +75,7 @@ impl Jobs {
                     result = self.run_job(&entry, live, requires_whole_costs) => match result {
                         Ok(()) => return,
                         Err(Restart::NewDoubt | Restart::LatePayment) => {}
+                        Err(Restart::LostPartition) => return self.record_restart(&entry).await,
                         Err(Restart::MissingCost) => {
                             tracing::info!(job = %entry.id, "repeating the steps whose cost is unreachable");
                             requires_whole_costs = true;
@@ -110,6 +114,7 @@ impl Jobs {
         tracing::debug!(job = %entry.id, "started");
         let driver = &mut driver;
         let graph = driver.progress.graph().clone();
+        let partition_failure = driver.wait_for_partition_failure();
         let mut observer = ProgressObserver::new(self, live, &options, start_time);
         let running = async {
             let driving = async {
@@ -137,6 +142,13 @@ impl Jobs {
         tokio::select! {
             biased;
             result = running => result,
+            failure = partition_failure => {
+                tracing::info!(job = %entry.id, ?failure, "resuming a partitioned job");
+                Err(match failure {
+                    PartitionFailure::MissingCost => Restart::MissingCost,
+                    _ => Restart::LostPartition,
+                })
+            }
             () = self.maintain_acceptance(entry, &graph, live) => Ok(()),
         }
     }
@@ -169,8 +181,10 @@ impl Jobs {
                 let (graph, memory) = self.load_resumed_graph(entry, live).await?;
                 let description = self.storage.hash_description(graph).await;
                 let authorization = Authorization::NeededObjects;
-                let (driver, _) =
+                let (mut driver, _) =
                     self.prepare_job(description, context, None, authorization).await?;
+                // One node can finish a job whose owners keep failing, or cannot reach one another.
+                driver.may_split &= entry.epoch < FIRST_DELAYED_EPOCH;
                 Ok(PreparedJob { driver, start_time, verified_trees: None, memory })
             };
             match preparing.await {
@@ -220,7 +234,7 @@ impl Jobs {
     ) {
         while driver.drive(|progress| observer.observe(progress)).await
             && options.execute_twice
-            && driver.progress.request_all_checks()
+            && driver.request_all_checks()
         {}
     }
 
@@ -267,7 +281,10 @@ impl Jobs {
             if driver.progress.ledger().lacks_cost() {
                 return Err(JobError::Unavailable("the cost of a step is unreachable".into()));
             }
-            let last_fault_count = driver.apply_faults();
+            let last_fault_count = driver.seal_partitions(true).await;
+            if driver.progress.is_root() {
+                self.prefetch_small_results(&driver.progress);
+            }
             let arbitration = self.coordinator.announce_faults(&mut driver.progress).await;
             if !self.knows_all_suspects(&driver.progress) {
                 if let Some(arbitration) = arbitration {
@@ -313,7 +330,7 @@ impl Jobs {
                 Ok(result) => result,
                 // A removal took an object before this job was its root, or may have.
                 Err(error) => {
-                    driver.progress.reconfirm_outputs();
+                    driver.request_reconfirmation();
                     if !matches!(error, JobError::UnknownObjects(_)) {
                         return Err(error);
                     }
@@ -367,7 +384,11 @@ impl Jobs {
         observer: &mut ProgressObserver<'_>,
     ) {
         let sample = self.coordinator.create_sample_command(&driver.progress);
-        while tokio::time::timeout(CANCELLED_CLAIM_TIMEOUT, driver.flush_records()).await.is_ok()
+        let flush_claims = async |driver: &mut RunDriver| match driver.progress.is_root() {
+            true => _ = driver.seal_partitions(false).await,
+            false => driver.flush_records().await,
+        };
+        while tokio::time::timeout(CANCELLED_CLAIM_TIMEOUT, flush_claims(driver)).await.is_ok()
             && !driver.progress.ledger().lacks_cost()
             && let Ok(settlement) = driver.seal_settlement().await
         {

@@ -82,7 +82,7 @@ impl Jobs {
         let RunContext { job, tenant, is_resumed, executes_twice, .. } = context;
         let (base, origins) = base.unzip();
         let topology = base.as_ref().filter(|base| base.shares_template(&description));
-        let topology = topology.map(|base| base.manifest.topology.clone());
+        let topology = topology.map(|base| base.get_manifest().topology.clone());
         let Description { graph, hashes } = description;
         let outputs = list_outputs(&graph);
         let keys: Vec<Hash> = outputs.iter().map(|step| hashes[*step as usize]).collect();
@@ -151,6 +151,7 @@ impl Jobs {
         {
             driver.progress.inherit_durability(&inheritance);
         }
+        driver.may_split = true;
         driver.update_plan();
         tracing::debug!(%job, "planned the steps");
         Ok((driver, LocatedInputs { trees, unconfirmed }))

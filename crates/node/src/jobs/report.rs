@@ -10,11 +10,10 @@ use crate::types::{
 };
 use hashfold_control::{Command, EndState, OPERATOR_TENANT};
 use hashfold_model::{
-    DiagnosticBudget, Hash, Map, Operation, Outcome, SHORT_DIAGNOSTIC_BYTES, StepIndex,
-    abbreviate_text, quote_name,
+    DiagnosticBudget, Map, Outcome, SHORT_DIAGNOSTIC_BYTES, StepIndex, abbreviate_text, quote_name,
 };
-use hashfold_scheduler::{AbortReason, Progress, StepError, StepResolution, WaitReason};
-use std::{cell::LazyCell, collections::BTreeMap, time::Duration};
+use hashfold_scheduler::{AbortReason, Blocker, Progress, RunStatus, StepError, StepResolution};
+use std::{cell::LazyCell, time::Duration};
 use tokio::time::Instant;
 
 const INITIAL_SAMPLE_INTERVAL: Duration = Duration::from_millis(20);
@@ -73,21 +72,23 @@ impl<'a> ProgressObserver<'a> {
             waiting_us: totals.waiting_us,
             transferred_bytes: if counts_transfers { totals.transferred_bytes } else { 0 },
         };
-        let workers: BTreeMap<_, _> = progress.iterate_worker_totals().collect();
+        let mut run = progress.compute_status();
+        let (workers, earlier_bill) =
+            (std::mem::take(&mut run.workers), progress.ledger().earlier_bill());
         let nodes: Vec<NodeTotals> = workers.into_iter().map(create_totals).collect();
         let elapsed_us = self.start_time.elapsed().as_micros() as u64;
         let sample = TimelineSample {
             elapsed_us,
             executing_us: nodes.iter().map(|node| node.executing_us).sum(),
             waiting_us: nodes.iter().map(|node| node.waiting_us).sum(),
-            finished_step_count: progress.count_finished_steps(),
+            finished_step_count: run.finished_step_count,
         };
         let mut status = self.live.status.lock();
         status.finished_step_count = sample.finished_step_count;
-        status.waiting_for = describe_wait(progress);
-        status.totals.execution_count = progress.ledger().execution_count();
+        status.waiting_for = describe_wait(&run);
+        status.totals.execution_count = earlier_bill.execution_count + run.execution_count;
         status.totals.transferred_bytes = nodes.iter().map(|node| node.transferred_bytes).sum();
-        status.totals.price = progress.ledger().price();
+        status.totals.price = earlier_bill.price + run.price;
 
         let timeline = &mut status.timeline;
         let workers = view.members().iter().filter(|member| member.can_execute());
@@ -123,26 +124,24 @@ impl LiveJob {
     }
 }
 
-fn describe_wait(progress: &Progress) -> Option<String> {
-    let unlocated = progress.unlocated_objects();
-    if let Some(index) = unlocated.first() {
-        let hash = progress.graph().objects()[*index as usize];
-        Some(format!("a reachable copy of {} inputs, such as {hash}", unlocated.len()))
-    } else if !progress.has_workers() {
-        Some("a node that can execute steps".into())
-    } else if progress.find_wait_reason() == Some(WaitReason::LargerWorker) {
-        Some("a node with enough memory and disk for one of its steps".into())
-    } else if progress.find_wait_reason() == Some(WaitReason::DiskSpace) {
-        Some("free disk space on a node that can execute steps".into())
-    } else if progress.is_backing_off() {
-        Some("the end of a delay, since several workers have failed with one of its steps".into())
-    } else if progress.has_blocked_checks() {
-        Some("another node than their executor to execute its steps again".into())
-    } else if progress.count_assigned_steps() == 0 {
-        Some("three replicas of its results".into())
-    } else {
-        None
-    }
+fn describe_wait(status: &RunStatus) -> Option<String> {
+    let description = match status.blocker {
+        Some(Blocker::UnlocatedObjects { example, count }) => {
+            return Some(format!("a reachable copy of {count} inputs, such as {example}"));
+        }
+        Some(Blocker::NoWorker) => "a node that can execute steps",
+        Some(Blocker::LargerWorker) => "a node with enough memory and disk for one of its steps",
+        Some(Blocker::DiskSpace) => "free disk space on a node that can execute steps",
+        Some(Blocker::Backoff) => {
+            "the end of a delay, since several workers have failed with one of its steps"
+        }
+        Some(Blocker::BlockedChecks) => {
+            "another node than their executor to execute its steps again"
+        }
+        None if status.assigned_step_count == 0 => "three replicas of its results",
+        None => return None,
+    };
+    Some(description.into())
 }
 
 pub(super) fn build_report(
@@ -165,7 +164,7 @@ fn classify_failure(progress: &Progress, output: StepIndex) -> FailureKind {
         StepResolution::Error { cause, error } => {
             let is_object_lost = matches!(error, StepError::Aborted(abort)
                 if matches!(abort.reason, AbortReason::ObjectLost(_)));
-            match cause == output {
+            match progress.get_global_cause(cause) == output {
                 true => FailureKind::OwnStep { is_object_lost },
                 false => FailureKind::Ancestor { is_object_lost },
             }
@@ -180,23 +179,8 @@ fn classify_failure(progress: &Progress, output: StepIndex) -> FailureKind {
 }
 
 fn list_usage(progress: &mut Progress) -> Vec<ProcedureUsage> {
-    let mut bill = progress.ledger().compute_open_bill();
-    bill.add_bill(progress.ledger().earlier_bill());
-    let procedures = &bill.procedures;
-    let graph = progress.graph();
-    let mut modules: Map<u64, Hash> = Map::default();
-    for step in progress.demanded_steps() {
-        if modules.len() == procedures.len() {
-            break;
-        }
-        if let Operation::Apply(_) = graph.get_operation(*step)
-            && let Some(module) = progress.find_hash(graph.get_edges(*step)[0])
-            && procedures.contains_key(&module.get_prefix())
-        {
-            modules.insert(module.get_prefix(), module);
-        }
-    }
-    itemize_bill(bill, &modules)
+    let (bill, modules) = progress.compute_itemized_bill();
+    itemize_bill(bill, &Map::from_iter(modules))
 }
 
 /// Whether the budget stopped `step`, or does not pay for the outcome that its answer would show.
@@ -259,7 +243,7 @@ fn list_answers(progress: &Progress, options: &JobOptions) -> Vec<Answer> {
         }
         StepResolution::Error { cause, error } => {
             let (summary, log) = split_step_error(error);
-            let message = describe_error(step, cause, &summary, log);
+            let message = describe_error(step, progress.get_global_cause(cause), &summary, log);
             match error {
                 StepError::DeterminismFault => AnswerStatus::DeterminismFault(message),
                 _ => AnswerStatus::Failed(message),

@@ -40,7 +40,12 @@ pub enum OwnerEntry {
     /// `error` is that of `cause`, which may be in any partition.
     Failed { step: StepIndex, cause: StepIndex, error: StepError },
     /// The exporter answers with `Settled` or `Failed`, unless it already has.
-    Demand { step: StepIndex, level: DemandLevel },
+    Demand {
+        step: StepIndex,
+        level: DemandLevel,
+        /// One more than that of the demand for a lost value that caused this one.
+        depth: u8,
+    },
     /// The importer has seen another outcome: under the resolved key with `key_prefix`, or else
     /// settled by an earlier owner.
     Disagreement { step: StepIndex, key_prefix: Option<u64>, evidence: Evidence },
@@ -55,6 +60,14 @@ pub struct OwnerMessage {
     pub entries: Vec<OwnerEntry>,
 }
 
+impl OwnerMessage {
+    /// The reply of a receiver that has applied every earlier message, and no later one.
+    pub fn create_acknowledgement(&self) -> Acknowledgement {
+        let applied_count = self.first_sequence + self.entries.len();
+        Acknowledgement { sender: self.sender, receiver: self.receiver, applied_count }
+    }
+}
+
 /// The reply to an [`OwnerMessage`], with that message's `sender` and `receiver`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Acknowledgement {
@@ -63,15 +76,11 @@ pub struct Acknowledgement {
     pub applied_count: usize,
 }
 
-/// Covers the entries that an owner had queued at some time.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct EntryWatermark(u64);
-
 #[derive(Default)]
 struct Peer {
     epoch: Epoch,
     /// Indexed by sequence number. Acknowledged entries stay, for the peer's successor.
-    entries: Vec<(EntryWatermark, OwnerEntry)>,
+    entries: Vec<OwnerEntry>,
     sent_count: usize,
     acknowledged_count: usize,
     /// Of the entries from the peer.
@@ -82,8 +91,6 @@ pub(crate) struct Exchange {
     identity: (PartitionIndex, Epoch),
     /// Indexed by partition.
     peers: Vec<Peer>,
-    queued: EntryWatermark,
-    released: EntryWatermark,
 }
 
 impl Exchange {
@@ -92,8 +99,6 @@ impl Exchange {
         Self {
             identity: (partition, epochs[usize::from(partition)]),
             peers: epochs.iter().map(|&epoch| Peer { epoch, ..Peer::default() }).collect(),
-            queued: EntryWatermark::default(),
-            released: EntryWatermark::default(),
         }
     }
 
@@ -102,31 +107,19 @@ impl Exchange {
     }
 
     pub fn queue_entry(&mut self, receiver: PartitionIndex, entry: OwnerEntry) {
-        self.queued.0 += 1;
-        self.peers[usize::from(receiver)].entries.push((self.queued, entry));
+        self.peers[usize::from(receiver)].entries.push(entry);
     }
 
-    pub fn watermark(&self) -> EntryWatermark {
-        self.queued
-    }
-
-    pub fn release_entries(&mut self, watermark: EntryWatermark) {
-        self.released = self.released.max(watermark);
-    }
-
+    /// One message to each peer is in flight, so the next one collects the entries of a round trip.
     pub fn poll_message(&mut self) -> Option<OwnerMessage> {
-        (0..=PartitionIndex::MAX).zip(&mut self.peers).find_map(|(index, peer)| {
-            let unsent = peer.entries[peer.sent_count..].iter().take(MAX_MESSAGE_ENTRY_COUNT);
-            let released = unsent.take_while(|(watermark, _)| *watermark <= self.released);
-            let message = OwnerMessage {
-                sender: self.identity,
-                receiver: (index, peer.epoch),
-                first_sequence: peer.sent_count,
-                entries: released.map(|(_, entry)| entry.clone()).collect(),
-            };
-            peer.sent_count += message.entries.len();
-            (!message.entries.is_empty()).then_some(message)
-        })
+        let (index, peer) = (0..=PartitionIndex::MAX).zip(&mut self.peers).find(|(_, peer)| {
+            peer.sent_count == peer.acknowledged_count && peer.sent_count < peer.entries.len()
+        })?;
+        let first_sequence = peer.sent_count;
+        peer.sent_count = peer.entries.len().min(first_sequence + MAX_MESSAGE_ENTRY_COUNT);
+        let entries = peer.entries[first_sequence..peer.sent_count].to_vec();
+        let (sender, receiver) = (self.identity, (index, peer.epoch));
+        Some(OwnerMessage { sender, receiver, first_sequence, entries })
     }
 
     /// `None` unless both epochs are the current ones.
@@ -172,7 +165,7 @@ impl Exchange {
         let is_new = partition != self.identity.0 && epoch > peer.epoch;
         if is_new {
             let mut entries = std::mem::take(&mut peer.entries);
-            entries.retain(|(_, entry)| !matches!(entry, OwnerEntry::Demand { .. }));
+            entries.retain(|entry| !matches!(entry, OwnerEntry::Demand { .. }));
             *peer = Peer { epoch, entries, ..Peer::default() };
         }
         is_new

@@ -11,8 +11,7 @@ mod split;
 
 pub(crate) use exchange::Exchange;
 pub use exchange::{
-    Acknowledgement, DemandLevel, EntryWatermark, Epoch, OwnerEntry, OwnerMessage,
-    compute_first_epoch,
+    Acknowledgement, DemandLevel, Epoch, OwnerEntry, OwnerMessage, compute_first_epoch,
 };
 pub use map::{PartitionIndex, PartitionMap, ROOT_PARTITION};
 pub(crate) use seals::SealedCharges;

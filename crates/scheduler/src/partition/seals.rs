@@ -7,7 +7,7 @@ use super::{Epoch, PartitionIndex};
 use crate::{Bill, Ledger};
 use hashfold_model::{Hash, PricedExecution, Set, StatementId};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// An owner's state at one instant. Each vector is indexed by partition.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -19,6 +19,7 @@ pub struct Seal {
     pub(crate) fault_count: u64,
     pub(crate) has_unconfirmed_import: bool,
     pub(crate) is_finished: bool,
+    pub(crate) modules: BTreeMap<u64, Hash>,
     pub(crate) charges: SealedCharges,
 }
 
@@ -31,11 +32,37 @@ pub(crate) struct SealedCharges {
     /// Of the executions that no other partition is known to charge, and the prefixes of their keys.
     exclusive_bill: Bill,
     exclusive_prefixes: Vec<u64>,
-    shared_executions: Vec<(Hash, PricedExecution)>,
+    shared_charges: Vec<(Hash, KeyCharge)>,
+    /// The answered applications, less one for each exclusive key that is described.
+    uncharged_step_count: u64,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct KeyCharge {
+    execution: Option<PricedExecution>,
+    /// The key is the resolved key of a step of the job's graph.
+    is_described: bool,
+}
+
+impl KeyCharge {
+    fn add_to_totals(self, bill: &mut Bill, uncharged_step_count: &mut u64) {
+        *uncharged_step_count = uncharged_step_count.saturating_sub(self.is_described.into());
+        if let Some(execution) = self.execution {
+            bill.add_execution(execution);
+            if self.is_described {
+                *bill.described_counts.entry(execution.procedure_prefix).or_default() += 1;
+            }
+        }
+    }
 }
 
 impl SealedCharges {
-    pub fn new(ledger: &mut Ledger, shared_prefixes: &BTreeSet<u64>) -> Self {
+    pub fn new(
+        ledger: &mut Ledger,
+        (answered_step_count, step_prefixes): (u64, Vec<u64>),
+        shared_prefixes: &BTreeSet<u64>,
+    ) -> Self {
+        let step_prefixes = Set::from_iter(step_prefixes);
         let (statements, conflicting_claims) = ledger.seal_statements();
         let mut charges = Self {
             statements,
@@ -44,14 +71,19 @@ impl SealedCharges {
             lacks_cost: ledger.lacks_cost(),
             exclusive_bill: Bill { waived: ledger.waived(), ..Bill::default() },
             exclusive_prefixes: Vec::new(),
-            shared_executions: Vec::new(),
+            shared_charges: Vec::new(),
+            uncharged_step_count: answered_step_count,
         };
         for (key, execution) in ledger.iterate_charges() {
-            let Some(execution) = execution else { continue };
-            if shared_prefixes.contains(&key.get_prefix()) {
-                charges.shared_executions.push((key, execution));
+            let is_described = step_prefixes.contains(&key.get_prefix());
+            let charge = KeyCharge { execution, is_described };
+            if execution.is_none() && !is_described {
+                continue;
+            } else if shared_prefixes.contains(&key.get_prefix()) {
+                charges.shared_charges.push((key, charge));
             } else {
-                charges.exclusive_bill.add_execution(execution);
+                charge
+                    .add_to_totals(&mut charges.exclusive_bill, &mut charges.uncharged_step_count);
                 charges.exclusive_prefixes.push(key.get_prefix());
             }
         }
@@ -70,6 +102,10 @@ pub struct JobSeal {
     pub bill: Bill,
     /// The charges that were removed because a lower partition has the same key.
     pub duplicate_count: u64,
+    /// The answered applications for which `bill` has no charge.
+    pub(crate) uncharged_step_count: u64,
+    /// Those of the described steps in `bill` or the earlier payments, by their prefixes.
+    pub(crate) modules: BTreeMap<u64, Hash>,
     /// Every output is complete and has its required checks. Otherwise nothing may be published.
     pub is_finished: bool,
 }
@@ -117,17 +153,22 @@ pub fn combine_seals(
         is_finished: seals.iter().all(|seal| seal.is_finished),
         ..JobSeal::default()
     };
-    let (mut charged_keys, mut conflicting_claims) = (Set::default(), BTreeSet::new());
-    for Seal { charges, .. } in seals {
+    let (mut shared_charges, mut conflicting_claims) = (BTreeMap::new(), BTreeSet::new());
+    for Seal { charges, modules, .. } in seals {
+        job.modules.extend(modules);
+        job.uncharged_step_count += charges.uncharged_step_count;
         job.statements.extend(&charges.statements);
         conflicting_claims.extend(charges.conflicting_claims.iter().copied());
         job.bill.add_bill(&charges.exclusive_bill);
-        for (key, execution) in &charges.shared_executions {
-            match charged_keys.insert(*key) {
-                true => job.bill.add_execution(*execution),
-                false => job.duplicate_count += 1,
-            }
+        for (key, charge) in &charges.shared_charges {
+            job.duplicate_count += u64::from(shared_charges.contains_key(key));
+            let known: &mut KeyCharge = shared_charges.entry(*key).or_insert(*charge);
+            known.execution = known.execution.or(charge.execution);
+            known.is_described |= charge.is_described;
         }
+    }
+    for charge in shared_charges.into_values() {
+        charge.add_to_totals(&mut job.bill, &mut job.uncharged_step_count);
     }
     // The control log voids conflicting claims, so a sibling's statement must not be among them.
     job.statements.iter().for_each(|statement| _ = conflicting_claims.remove(statement));
@@ -158,8 +199,8 @@ fn check_seal(seal: &Seal, seals: &[Seal], fault_count: u64) -> Result<(), SealR
 
 /// Fails if a charge in an exclusive bill may have the key of any other charge.
 fn check_exclusive_prefixes(seals: &[Seal]) -> Result<(), SealRejection> {
-    let shared_executions = seals.iter().flat_map(|seal| &seal.charges.shared_executions);
-    let shared_prefixes: Set<u64> = shared_executions.map(|(key, _)| key.get_prefix()).collect();
+    let shared_charges = seals.iter().flat_map(|seal| &seal.charges.shared_charges);
+    let shared_prefixes: Set<u64> = shared_charges.map(|(key, _)| key.get_prefix()).collect();
     let mut prefixes = Vec::from_iter(shared_prefixes);
     seals.iter().for_each(|seal| prefixes.extend(&seal.charges.exclusive_prefixes));
     prefixes.sort_unstable();

@@ -1,7 +1,8 @@
 //! Builds the graph of each partition.
 
-use super::{PartitionIndex, PartitionMap};
+use super::{PartitionIndex, PartitionMap, ROOT_PARTITION};
 use crate::Topology;
+use crate::progress::Sampling;
 use bytes::Bytes;
 use foldhash::fast::FixedState;
 use hashfold_model::{Graph, GraphTables, Hash, Location, NodeIndex, Operation, Step, StepIndex};
@@ -53,6 +54,7 @@ pub struct Partition {
     pub paid_steps: Vec<StepIndex>,
     /// The unpaid steps that are known to finish, and so need no limits.
     pub unlimited_steps: Vec<StepIndex>,
+    pub(crate) sampling: Sampling,
 }
 
 impl Partition {
@@ -69,6 +71,7 @@ impl Partition {
 }
 
 /// Returns the partitions of `map` in order, without what a run knows of objects and payments.
+/// That of the root has no graph, since it uses the whole one, and lists only its demanded imports.
 pub(crate) fn split_graph(
     (graph, hashes, topology): (&Graph, &[Hash], &Topology),
     outputs: &[StepIndex],
@@ -78,8 +81,12 @@ pub(crate) fn split_graph(
     let step_count = graph.step_count();
     assert_eq!(map.0.len(), step_count, "`map` must have an entry for each step of `graph`");
     let mut partitions = vec![Partition::default(); map.count_partitions()];
+    partitions[0].global_steps.extend(0..step_count as StepIndex);
     for step in 0..step_count as StepIndex {
         let index = map.get_partition(step);
+        if index == ROOT_PARTITION {
+            continue;
+        }
         let targets = graph.get_edges(step).iter().filter(|edge| edge.is_thunk());
         let imports =
             targets.map(|edge| edge.get_target()).filter(|step| map.get_partition(*step) != index);
@@ -97,8 +104,10 @@ pub(crate) fn split_graph(
         let steps = &partition.global_steps;
         (0..).zip(steps).for_each(|(local, global)| local_steps[*global as usize] = local);
         let is_own = |step| map.get_partition(step) == index;
-        (partition.graph, partition.global_objects) =
-            build_local_graph(graph, steps, &local_steps, is_own);
+        if index != ROOT_PARTITION {
+            (partition.graph, partition.global_objects) =
+                build_local_graph(graph, steps, &local_steps, is_own);
+        }
         // `None` for a step without a demanded consumer, and else whether one is planned.
         let mut demands = vec![None; steps.len()];
         for step in steps.iter().filter(|step| is_own(**step) && topology.is_demanded(**step)) {
@@ -110,6 +119,9 @@ pub(crate) fn split_graph(
         for ((step, &global), demand) in (0..).zip(steps).zip(demands) {
             if is_own(global) {
                 own_steps[global as usize] = step;
+                continue;
+            }
+            if index == ROOT_PARTITION && demand.is_none() {
                 continue;
             }
             let (computation, exporter) = (hashes[global as usize], map.get_partition(global));

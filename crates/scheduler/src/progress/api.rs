@@ -74,10 +74,6 @@ impl Progress {
         self.dependencies.is_published(step)
     }
 
-    pub fn list_faulted_steps(&self) -> Vec<StepIndex> {
-        self.dependencies.list_faulted_steps()
-    }
-
     pub fn find_abort(&self) -> Option<&StepError> {
         self.dependencies.find_abort()
     }
@@ -127,6 +123,10 @@ impl Progress {
 
     pub fn set_check_rate(&mut self, rate: f64) {
         self.verification.set_check_rate(rate);
+    }
+
+    pub fn has_sampling(&self) -> bool {
+        self.verification.sampling.threshold > 0
     }
 
     pub fn sample_executed_steps(&self) -> Vec<StepIndex> {
@@ -184,6 +184,10 @@ impl Progress {
 
     pub fn count_assigned_steps(&self) -> usize {
         self.placement.count_assigned_steps()
+    }
+
+    pub fn count_workers(&self) -> usize {
+        self.placement.dispatcher.worker_count()
     }
 
     pub fn has_workers(&self) -> bool {
@@ -278,9 +282,7 @@ impl Progress {
         self.dispatch_events();
         if let Some(boundary) = &mut self.boundary {
             boundary.export_recomputed_values(&self.dependencies, &mut self.placement);
-            for (step, level) in &self.placement.partition.import_demands {
-                boundary.demand_import(*step, *level);
-            }
+            boundary.demand_imports(&self.placement.partition.import_demands);
         }
     }
 
@@ -357,10 +359,6 @@ impl Progress {
         let import_count =
             self.boundary.as_ref().map_or(0, |boundary| boundary.settled_import_count);
         self.billing.count_finished_steps(&self.dependencies) - import_count
-    }
-
-    pub fn count_memo_hits(&self) -> u64 {
-        self.billing.count_memo_hits(&self.dependencies, &self.verification)
     }
 
     pub fn has_withheld_input(&self, step: StepIndex) -> bool {

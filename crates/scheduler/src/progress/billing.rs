@@ -154,21 +154,36 @@ impl Billing {
         }
     }
 
-    /// The demanded applications whose answers the tenant had paid for, in this job or earlier.
-    /// The ledger must have no pending read.
-    pub fn count_memo_hits(&self, dependencies: &Dependencies, verification: &Verification) -> u64 {
+    /// The number of the run's own applications that are paid for or answered, and the key prefixes of
+    /// the unpaid ones.
+    pub fn list_answered_steps(
+        &self,
+        dependencies: &Dependencies,
+        verification: &Verification,
+    ) -> (u64, Vec<u64>) {
         let (mut count, mut prefixes) = (0, Vec::new());
         let steps = dependencies.topology.order().iter().copied();
         for step in steps.filter(|step| self.is_application(dependencies, *step)) {
             let state = &dependencies.steps[step];
-            if state.is_paid() {
+            if state.is_import() {
+                continue;
+            } else if state.is_paid() {
                 count += 1;
             } else if state.is_settled() && !self.is_beyond_budget(dependencies, verification, step)
             {
                 prefixes.push(state.key_prefix);
             }
         }
-        count += prefixes.len() as u64;
+        (count + prefixes.len() as u64, prefixes)
+    }
+
+    /// The answered applications for which the ledger charges nothing. It must have no pending read.
+    pub fn count_uncharged_steps(
+        &self,
+        dependencies: &Dependencies,
+        verification: &Verification,
+    ) -> u64 {
+        let (mut count, mut prefixes) = self.list_answered_steps(dependencies, verification);
         // Each charged key accounts for one step. Sorting avoids a hash table's cache misses.
         let charges = self.ledger.iterate_charges();
         let mut charged_prefixes = Vec::from_iter(charges.map(|(key, _)| key.get_prefix()));
@@ -180,7 +195,7 @@ impl Billing {
             while charged_prefixes.next_if(|charged| *charged < prefix).is_some() {}
             count -= u64::from(charged_prefixes.peek() == Some(&prefix));
         }
-        count.saturating_sub(self.ledger.earlier_bill().execution_count)
+        count
     }
 
     /// Whether the step may have read a value that the job has stopped without paying for.

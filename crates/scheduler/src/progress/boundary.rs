@@ -6,7 +6,10 @@ use crate::partition::Exchange;
 use crate::{DemandLevel, Epoch, Import, OwnerEntry, Partition, PartitionIndex};
 use hashfold_model::{Evidence, Map, Outcome, StepIndex};
 use smallvec::SmallVec;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+
+/// Bounds the chains of demands for lost values in which each was caused by the previous one.
+const MAX_DEMAND_DEPTH: u8 = 8;
 
 struct ImportState {
     exporter: PartitionIndex,
@@ -20,13 +23,15 @@ struct ImportState {
 pub(super) struct Boundary {
     pub exchange: Exchange,
     pub settled_import_count: u64,
+    pub has_deep_recomputation: bool,
+    pub global_objects: Vec<u32>,
     global_steps: Vec<StepIndex>,
     imports: BTreeMap<StepIndex, ImportState>,
     importers: Map<StepIndex, SmallVec<[PartitionIndex; 8]>>,
     /// The global step whose error each failed import has.
     global_causes: Map<StepIndex, StepIndex>,
-    /// The settled exports whose recomputation an importer waits for.
-    lost_exports: BTreeSet<StepIndex>,
+    /// The settled exports whose recomputation an importer waits for, with the depth of its demand.
+    lost_exports: BTreeMap<StepIndex, u8>,
 }
 
 impl Boundary {
@@ -43,12 +48,18 @@ impl Boundary {
         Self {
             exchange: Exchange::new(partition.index, epochs),
             settled_import_count: 0,
+            has_deep_recomputation: false,
+            global_objects: partition.global_objects.clone(),
             global_steps: partition.global_steps.clone(),
             imports: partition.imports.iter().map(create_state).collect(),
             importers,
             global_causes: Map::default(),
-            lost_exports: BTreeSet::new(),
+            lost_exports: BTreeMap::new(),
         }
+    }
+
+    pub fn get_global_step(&self, step: StepIndex) -> StepIndex {
+        self.global_steps[step as usize]
     }
 
     pub fn get_global_cause(&self, cause: StepIndex) -> StepIndex {
@@ -106,24 +117,56 @@ impl Boundary {
         });
     }
 
+    /// Exports what the root knew before it split its run.
+    pub fn export_known_steps(
+        &mut self,
+        dependencies: &mut Dependencies,
+        placement: &mut Placement,
+    ) {
+        let mut steps = Vec::from_iter(self.importers.keys().copied());
+        steps.sort_unstable();
+        for step in steps {
+            let is_demanded = placement.partition.export_demands.contains_key(&step);
+            if is_demanded && dependencies.steps[step].record.is_unconfirmed() {
+                dependencies.queue_computation_record(step);
+            }
+            let state = &dependencies.steps[step];
+            if state.cause.is_some() {
+                self.export_error(dependencies, placement, step);
+            } else if state.is_settled() && state.is_lost() && is_demanded {
+                self.apply_demand(dependencies, placement, step, (DemandLevel::Bytes, 0));
+            } else if state.is_settled() {
+                self.export_outcome(dependencies, placement, step);
+            }
+        }
+    }
+
     pub fn export_recomputed_values(
         &mut self,
         dependencies: &Dependencies,
         placement: &mut Placement,
     ) {
-        let steps = self.lost_exports.extract_if(.., |step| !dependencies.steps[*step].is_lost());
-        for step in Vec::from_iter(steps) {
+        let steps =
+            self.lost_exports.extract_if(.., |step, _| !dependencies.steps[*step].is_lost());
+        for (step, _) in Vec::from_iter(steps) {
             self.export_outcome(dependencies, placement, step);
         }
     }
 
+    /// Assumes that each of `demands` is caused by the deepest demand that waits here.
+    pub fn demand_imports(&mut self, demands: &[(StepIndex, DemandLevel)]) {
+        let depth = self.lost_exports.values().max().map_or(1, |depth| depth.saturating_add(1));
+        demands.iter().for_each(|(step, level)| self.demand_import(*step, *level, depth));
+    }
+
     /// Does nothing if the import `step` has an open demand of at least `level`.
-    pub fn demand_import(&mut self, step: StepIndex, level: DemandLevel) {
+    fn demand_import(&mut self, step: StepIndex, level: DemandLevel, depth: u8) {
         let import = self.imports.get_mut(&step).expect("`step` is an import");
         if import.open_demand < Some(level) {
             import.open_demand = Some(level);
             let step = self.global_steps[step as usize];
-            self.exchange.queue_entry(import.exporter, OwnerEntry::Demand { step, level });
+            self.exchange.queue_entry(import.exporter, OwnerEntry::Demand { step, level, depth });
+            self.has_deep_recomputation |= depth > MAX_DEMAND_DEPTH;
         }
     }
 
@@ -156,7 +199,7 @@ impl Boundary {
             let confirmation = import.is_unconfirmed.then_some(DemandLevel::Outcome);
             demands.extend(import.open_demand.take().or(confirmation).map(|level| (*step, level)));
         }
-        demands.into_iter().for_each(|(step, level)| self.demand_import(step, level));
+        self.demand_imports(&demands);
     }
 
     /// Ignores an entry about a step that is not imported from, or exported to, `sender`.
@@ -199,8 +242,8 @@ impl Boundary {
                     dependencies.fail_step(step, error);
                 }
             }
-            (OwnerEntry::Demand { level, .. }, _) if is_export => {
-                self.apply_demand(dependencies, placement, step, level)
+            (OwnerEntry::Demand { level, depth, .. }, _) if is_export => {
+                self.apply_demand(dependencies, placement, step, (level, depth))
             }
             (OwnerEntry::Disagreement { key_prefix, evidence, .. }, _)
                 if is_export
@@ -218,7 +261,7 @@ impl Boundary {
         dependencies: &mut Dependencies,
         placement: &mut Placement,
         step: StepIndex,
-        level: DemandLevel,
+        (level, depth): (DemandLevel, u8),
     ) {
         let state = &dependencies.steps[step];
         let needs_bytes = level >= DemandLevel::Bytes && state.find_value().is_some();
@@ -229,7 +272,7 @@ impl Boundary {
         if state.is_settled() {
             // The importer has surveyed the value's holders.
             placement.mark_value_lost(dependencies, step);
-            self.lost_exports.insert(step);
+            self.lost_exports.entry(step).or_insert(depth);
         }
         let known_level = placement.partition.export_demands.entry(step).or_insert(level);
         *known_level = level.max(*known_level);

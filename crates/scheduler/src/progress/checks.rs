@@ -1,7 +1,7 @@
 //! Starts and ends checks, in this run or in a fork of it.
 
 use super::Progress;
-use super::dependencies::Role;
+
 use super::verification::{CheckPurpose, CheckResult};
 use crate::{FinishedStep, RunContext, RunId};
 use hashfold_model::{NodeIndex, StepIndex};
@@ -69,8 +69,12 @@ impl Progress {
     }
 
     /// A run with `outputs` that knows this one's objects and settled outcomes, and has none of its
-    /// unfinished work, budget or payer.
+    /// unfinished work, budget or payer. A root must have merged its partitions' outcomes.
+    ///
+    /// # Panics
+    /// For any other owner, whose graph lacks the operations of its imports.
     pub fn fork_for_checks(&self, outputs: Vec<StepIndex>) -> Self {
+        assert!(self.boundary.is_none() || self.root.is_some(), "only a root has the whole graph");
         let RunContext { is_check, is_resumed, depth, .. } = self.dependencies.context;
         let context = RunContext {
             is_check: true,
@@ -95,12 +99,6 @@ impl Progress {
             planning,
         );
         fork.placement.objects = self.placement.objects.fork();
-        fork.placement.partition.boundary_steps = self.placement.partition.boundary_steps.clone();
-        for step in &self.placement.partition.boundary_steps {
-            if self.dependencies.steps[*step].is_import() {
-                fork.dependencies.steps[*step].role = Role::Import;
-            }
-        }
         fork.dependencies.copy_outcomes(&self.dependencies);
         fork.dispatch_events();
         fork

@@ -10,9 +10,12 @@ mod billing;
 mod boundary;
 mod checks;
 mod dependencies;
+mod merging;
 mod partitions;
 mod placement;
 mod reports;
+mod root;
+mod status;
 #[cfg(test)]
 mod tests;
 mod verification;
@@ -20,8 +23,11 @@ mod verification;
 pub use dependencies::{
     ComputationRecord, Inheritance, Manifest, RecordSummary, StepError, StepResolution,
 };
+pub use merging::PartitionOutcomes;
 pub use placement::{Lender, ValueRequests};
+pub use status::{Blocker, RunStatus};
 pub use verification::CheckPurpose;
+pub(crate) use verification::Sampling;
 
 use crate::{PlacementPolicy, RunContext, Topology, WorkerStatus};
 use billing::Billing;
@@ -39,6 +45,7 @@ pub struct Progress {
     placement: Placement,
     billing: Billing,
     boundary: Option<Box<Boundary>>,
+    root: Option<Box<root::RootState>>,
 }
 
 impl Progress {
@@ -68,6 +75,7 @@ impl Progress {
             placement: Placement::new(&graph, context.depth > 0, policy, seed),
             billing: Billing::default(),
             boundary: None,
+            root: None,
             dependencies: Dependencies::new(graph, hashes, outputs, topology, context, local_node),
         }
     }
@@ -96,14 +104,17 @@ impl Progress {
     /// Whether the output is complete, and was executed twice if the job asks for that.
     pub fn is_output_returnable(&self, step: StepIndex) -> bool {
         self.dependencies.is_output_complete(step)
-            && self.verification.has_required_check(&self.dependencies, step)
+            && (self.dependencies.steps[step].is_import()
+                || self.verification.has_required_check(&self.dependencies, step))
     }
 
-    /// Whether every output is complete and every check has finished.
+    /// Whether every output is complete and every check has finished. It covers other partitions only
+    /// on a root that has their seals.
     pub fn is_finished(&mut self) -> bool {
         self.dependencies.are_outputs_complete()
             && self.verification.is_empty()
             && !self.dependencies.has_open_demand()
+            && self.find_job_seal().is_none_or(|seal| seal.is_finished)
     }
 
     /// Each worker's totals over all its sessions.

@@ -1,96 +1,36 @@
-//! The methods of [`Progress`] for the root and the owners of a partitioned run.
+//! The methods of [`Progress`] for the owners of a partitioned run, the root among them.
 
 use super::Progress;
 use super::boundary::Boundary;
-use super::dependencies::{ComputationRecord, Precedent, Role};
-use crate::partition::{SealedCharges, split_graph};
+use super::dependencies::Role;
+use crate::partition::SealedCharges;
 use crate::{
-    Acknowledgement, DemandLevel, EntryWatermark, Epoch, OwnerMessage, Partition, PartitionIndex,
-    PartitionMap, PlacementPolicy, PlannedStep, RunContext, Seal, Topology,
+    Acknowledgement, DemandLevel, Epoch, OwnerMessage, Partition, PartitionIndex, PlacementPolicy,
+    RunContext, Seal, Topology,
 };
 use hashfold_model::{NodeIndex, StepIndex};
 use std::{collections::BTreeSet, sync::Arc};
 
-const NO_PARTITION: &str = "the run was not created by `Progress::from_partition`";
+const NO_PARTITION: &str = "the run is not that of a partition";
 
-/// For the root's run of the whole graph, between `update_plan` and the first `poll_assignment`.
-impl Progress {
-    /// See [`PartitionMap::from_plan`]. A run that cannot be split gets only the root's partition.
-    pub fn create_partition_map(&self, range_count: u8) -> PartitionMap {
-        let range_count = if self.is_splittable() { range_count } else { 0 };
-        PartitionMap::from_plan(self.graph().step_count(), &self.list_planned_steps(), range_count)
-    }
-
-    /// A budget needs one order of all charges, and a nested run one list of its keys.
-    fn is_splittable(&self) -> bool {
-        let context = self.context();
-        context.budget.is_none() && context.depth == 0 && !context.is_check
-    }
-
-    fn list_planned_steps(&self) -> Vec<PlannedStep> {
-        let describe_step = |step| {
-            let state = &self.dependencies.steps[step];
-            let home = self.placement.dispatcher.find_worker(step)?;
-            state.is_pending().then_some(PlannedStep { step, home, rank: state.rank })
-        };
-        (0..self.graph().step_count() as StepIndex).filter_map(describe_step).collect()
-    }
-
-    /// The partitions of `map`, in order. They have no outcomes: the root applies its records to the
-    /// run of its own partition again, and every owner applies the faults.
-    ///
-    /// # Panics
-    /// If `map` is of another graph, or divides a run that cannot be split.
-    pub fn split_run(&self, map: &PartitionMap) -> Vec<Partition> {
-        assert!(self.is_splittable() || map.count_partitions() == 1, "the run cannot be split");
-        let description = (&**self.graph(), &self.hashes()[..], &*self.dependencies.topology);
-        let mut partitions =
-            split_graph(description, self.outputs(), &self.list_planned_steps(), map);
-        let objects = &self.placement.objects;
-        for partition in &mut partitions {
-            for (index, global) in (0..).zip(&partition.global_objects) {
-                let location = objects.locations[*global as usize].clone();
-                partition.locations.extend(location.map(|location| (index, location)));
-                let literal = objects.literals.get(global);
-                partition.literals.extend(literal.map(|bytes| (index, bytes.clone())));
-            }
-            for (step, global) in (0..).zip(&partition.global_steps) {
-                match self.dependencies.steps[*global].precedent {
-                    Precedent::None => {}
-                    Precedent::Finished => partition.unlimited_steps.push(step),
-                    Precedent::Paid => partition.paid_steps.push(step),
-                }
-            }
-        }
-        partitions
-    }
-}
-
-/// For an owner. The methods that concern other owners panic in any other run.
+/// The methods that concern other owners panic in any other run.
 impl Progress {
     /// Like [`Self::new`]. `epochs` has the current epoch of each partition.
     pub fn from_partition(
-        partition: Partition,
+        mut partition: Partition,
         epochs: &[Epoch],
         context: RunContext,
         planning: (NodeIndex, PlacementPolicy, u64),
     ) -> Self {
-        let (hashes, boundary) = (partition.compute_hashes(), Boundary::new(&partition, epochs));
-        let Partition { graph, outputs, imports, exports, .. } = partition;
-        let exported_steps = exports.iter().map(|export| export.step);
-        let sinks = Vec::from_iter(exported_steps.clone().chain(outputs.iter().copied()));
+        let (hashes, graph) = (partition.compute_hashes(), std::mem::take(&mut partition.graph));
+        let outputs = std::mem::take(&mut partition.outputs);
+        let exported_steps = partition.exports.iter().map(|export| export.step);
+        let sinks = Vec::from_iter(exported_steps.chain(outputs.iter().copied()));
         let topology = Arc::new(Topology::new(&graph, &sinks));
         let mut run =
             Self::with_topology(graph.into(), hashes.into(), outputs, topology, context, planning);
-        run.boundary = Some(Box::new(boundary));
-        imports.iter().for_each(|import| run.dependencies.steps[import.step].role = Role::Import);
-        let placement = &mut run.placement.partition;
-        placement.root_plan = partition.plan;
-        placement.boundary_steps =
-            imports.iter().map(|import| import.step).chain(exported_steps).collect();
-        placement.export_demands = (exports.iter().filter(|export| export.has_planned_consumer))
-            .map(|export| (export.step, DemandLevel::Outcome))
-            .collect();
+        run.verification.sampling = partition.sampling;
+        run.open_boundary(&mut partition, epochs);
         partition
             .locations
             .into_iter()
@@ -101,21 +41,31 @@ impl Progress {
         run
     }
 
+    /// Takes the plan of `partition`.
+    pub(super) fn open_boundary(&mut self, partition: &mut Partition, epochs: &[Epoch]) {
+        self.boundary = Some(Box::new(Boundary::new(partition, epochs)));
+        let Partition { imports, exports, plan, .. } = partition;
+        imports.iter().for_each(|import| self.dependencies.steps[import.step].role = Role::Import);
+        let placement = &mut self.placement.partition;
+        placement.root_plan = std::mem::take(plan);
+        let exported_steps = exports.iter().map(|export| export.step);
+        placement.boundary_steps =
+            imports.iter().map(|import| import.step).chain(exported_steps).collect();
+        placement.export_demands = (exports.iter().filter(|export| export.has_planned_consumer))
+            .map(|export| (export.step, DemandLevel::Outcome))
+            .collect();
+    }
+
+    pub(super) fn boundary(&self) -> &Boundary {
+        self.boundary.as_ref().expect(NO_PARTITION)
+    }
+
     fn boundary_mut(&mut self) -> &mut Boundary {
         self.boundary.as_mut().expect(NO_PARTITION)
     }
 
-    /// Replaces `take_records`. Pass the watermark to [`Self::release_entries`] once these records
-    /// and all earlier ones are acknowledged, so that no importer's record precedes them (I7).
-    pub fn take_records_with_watermark(&mut self) -> (Vec<ComputationRecord>, EntryWatermark) {
-        (self.take_records(), self.boundary_mut().exchange.watermark())
-    }
-
-    pub fn release_entries(&mut self, watermark: EntryWatermark) {
-        self.boundary_mut().exchange.release_entries(watermark);
-    }
-
-    /// The next batch of released entries. Pass its reply to [`Self::handle_acknowledgement`].
+    /// The next batch of entries for an owner that has acknowledged the last one. Pass its reply to
+    /// [`Self::handle_acknowledgement`].
     pub fn poll_owner_message(&mut self) -> Option<OwnerMessage> {
         self.boundary_mut().exchange.poll_message()
     }
@@ -136,7 +86,7 @@ impl Progress {
         self.boundary_mut().exchange.handle_acknowledgement(acknowledgement);
     }
 
-    /// Makes `poll_owner_message` repeat the unacknowledged entries. Call it periodically.
+    /// Makes `poll_owner_message` repeat the unacknowledged entries. Call it after a failed call.
     pub fn resend_entries(&mut self) {
         self.boundary_mut().exchange.resend_entries();
     }
@@ -152,20 +102,34 @@ impl Progress {
         self.boundary.as_ref().map_or(cause, |boundary| boundary.get_global_cause(cause))
     }
 
-    /// Whether the last plan needed an import that is still pending or lost. A fork for checks has
-    /// no exporter to ask, so it cannot finish then.
-    pub fn is_waiting_for_imports(&self) -> bool {
-        self.placement.partition.import_demands.iter().any(|(step, _)| {
-            let state = &self.dependencies.steps[*step];
-            state.cause.is_none() && (state.is_pending() || state.is_lost())
-        })
+    pub fn get_global_object(&self, index: u32) -> u32 {
+        self.boundary().global_objects[index as usize]
+    }
+
+    /// Whether a lost value here is needed for a long chain of lost values in other partitions. Each
+    /// link takes a survey and a round trip, so one run of the whole graph recomputes them sooner.
+    pub fn has_deep_recomputation(&self) -> bool {
+        self.boundary().has_deep_recomputation
+    }
+
+    /// The steps that have a fault of their own. A root also lists those that it has merged.
+    pub fn list_faulted_steps(&self) -> Vec<StepIndex> {
+        let mut steps = self.dependencies.list_faulted_steps();
+        steps.retain(|step| match self.root {
+            Some(_) => self.get_global_cause(*step) == *step,
+            None => !self.dependencies.steps[*step].is_import(),
+        });
+        steps
     }
 
     /// Seals the ledger, whose reads and claims must all be answered. The run has applied the
     /// cluster's first `fault_count` faults. See [`crate::SealRejection::SharedPrefixes`].
     pub fn create_seal(&mut self, fault_count: u64, shared_prefixes: &BTreeSet<u64>) -> Seal {
         let is_finished = self.is_finished() && !self.lacks_required_check();
-        let charges = SealedCharges::new(self.ledger_mut(), shared_prefixes);
+        let answered_steps =
+            self.billing.list_answered_steps(&self.dependencies, &self.verification);
+        let (_, modules) = self.compute_itemized_bill();
+        let charges = SealedCharges::new(self.ledger_mut(), answered_steps, shared_prefixes);
         let boundary = self.boundary_mut();
         Seal {
             partition: boundary.exchange.partition(),
@@ -175,6 +139,7 @@ impl Progress {
             fault_count,
             has_unconfirmed_import: boundary.has_unconfirmed_import(),
             is_finished,
+            modules,
             charges,
         }
     }

@@ -63,7 +63,7 @@ impl Dependencies {
                     executor,
                     holders: [holder, reader.unwrap_or(holder)],
                     availability: state.availability,
-                    is_persisted: state.is_output() && state.is_persisted(),
+                    is_persisted: (state.is_output() || state.is_import()) && state.is_persisted(),
                     record: state.record,
                 }
             };

@@ -152,7 +152,7 @@ impl Dependencies {
     pub fn list_faulted_steps(&self) -> Vec<StepIndex> {
         let faults =
             self.steps.errors.iter().filter(|(_, error)| **error == StepError::DeterminismFault);
-        faults.map(|(step, _)| *step).filter(|step| !self.steps[*step].is_import()).collect()
+        faults.map(|(step, _)| *step).collect()
     }
 
     /// An error other than a deterministic failure, if any step has one.
@@ -161,7 +161,9 @@ impl Dependencies {
     }
 
     pub fn are_outputs_complete(&mut self) -> bool {
-        while self.outputs.find_first_open().is_some_and(|step| self.is_output_complete(step)) {
+        while let Some(step) = self.outputs.find_first_open()
+            && (self.steps[step].is_import() || self.is_output_complete(step))
+        {
             self.outputs.close_first();
         }
         self.outputs.find_first_open().is_none()

@@ -58,7 +58,9 @@ impl Outputs {
         self.complete_count = 0;
         let mut has_lost_output = false;
         for step in &self.steps {
-            if std::mem::take(&mut table[*step].durability) == Durability::Durable {
+            if !table[*step].is_import()
+                && std::mem::take(&mut table[*step].durability) == Durability::Durable
+            {
                 self.unpersisted.push(*step);
                 has_lost_output |= table[*step].is_lost();
             }

@@ -241,7 +241,7 @@ impl StepTable {
         assert_eq!(self.settled_count, settled_count as u64);
         let is_unsettled =
             |input: &StepIndex| !self[*input].is_settled() || self[*input].find_value().is_none();
-        for step in demanded_steps {
+        for step in demanded_steps.iter().filter(|step| !self[**step].is_import()) {
             let (state, demands) = (&self[*step], graph.iterate_demands(*step));
             let expected_count = demands.filter(is_unsettled).count();
             assert_eq!(state.unsettled_input_count as usize, expected_count, "step {step}");

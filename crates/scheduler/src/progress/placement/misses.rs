@@ -191,7 +191,7 @@ impl Placement {
         for (step, hash) in readers {
             let state = &dependencies.steps[step];
             let must_run = verification.is_pending(step) || state.is_pending() || state.is_lost();
-            if must_run && state.cause.is_none() {
+            if must_run && state.cause.is_none() && !state.is_import() {
                 dependencies.abort_step(step, AbortReason::ObjectLost(hash));
                 self.needs_replanning = true;
             }

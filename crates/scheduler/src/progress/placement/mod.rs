@@ -56,6 +56,13 @@ impl Placement {
         }
     }
 
+    /// Takes back a first plan of which no worker has been told.
+    pub fn discard_plan(&mut self, step_count: usize) {
+        let old = std::mem::replace(&mut self.dispatcher, Dispatcher::new(step_count, false));
+        (self.dispatcher.worker_set, self.dispatcher.now) = (old.worker_set, old.now);
+        (self.plan_count, self.needs_replanning) = (0, true);
+    }
+
     pub fn request_plan(&mut self) {
         self.needs_replanning = true;
     }

@@ -7,6 +7,7 @@ use hashfold_model::{
 };
 mod sampling;
 
+pub(crate) use sampling::Sampling;
 use std::collections::BTreeMap;
 
 /// One in this many sampled checks uses the second compiler back end.
@@ -55,9 +56,7 @@ pub(super) struct Verification {
     is_single_node: bool,
     /// Of each step's latest check. One that another run made has no witness.
     outcomes: BTreeMap<StepIndex, (Option<Witness>, Outcome)>,
-    /// A step is sampled if its draw is below this.
-    sampling_threshold: u64,
-    seed: u64,
+    pub sampling: Sampling,
     /// The sampled steps that this run executed, or that a stopped run may not have checked.
     sampled_steps: Set<StepIndex>,
     /// The steps that used run-time thunks in this job, each after the node that samples those.
@@ -66,7 +65,7 @@ pub(super) struct Verification {
 
 impl Verification {
     pub fn new(seed: u64) -> Self {
-        Self { seed, ..Self::default() }
+        Self { sampling: Sampling { seed, threshold: 0 }, ..Self::default() }
     }
 
     /// Whether no check is pending.

@@ -4,18 +4,27 @@ use super::Verification;
 use crate::progress::dependencies::{Dependencies, RecordSummary};
 use crate::{FinishedStep, RunContext};
 use hashfold_model::{NodeIndex, Operation, StepIndex, Witness};
+use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+
+/// All partitions of a run draw the same sample.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Sampling {
+    pub seed: u64,
+    /// A step is sampled if its draw is below this.
+    pub threshold: u64,
+}
 
 impl Verification {
     /// Each application is sampled with probability `rate`. Call it before the first plan, so that the
     /// inputs of those are kept.
     pub fn set_check_rate(&mut self, rate: f64) {
-        self.sampling_threshold = (rate * u64::MAX as f64) as u64;
+        self.sampling.threshold = (rate * u64::MAX as f64) as u64;
     }
 
     pub fn is_sampled(&self, dependencies: &Dependencies, step: StepIndex) -> bool {
-        let draw = dependencies.hashes[step as usize].get_prefix() ^ self.seed;
-        draw.wrapping_mul(0x9e37_79b9_7f4a_7c15) < self.sampling_threshold
+        let draw = dependencies.hashes[step as usize].get_prefix() ^ self.sampling.seed;
+        draw.wrapping_mul(0x9e37_79b9_7f4a_7c15) < self.sampling.threshold
     }
 
     /// The sampled applications that have settled, and that the job executed or is the first to pay for.
@@ -38,7 +47,7 @@ impl Verification {
 
     pub fn record_awaiting_step(&mut self, step: StepIndex, witness: Option<Witness>) {
         if let Some(witness) = witness.filter(|witness| !witness.is_self_contained)
-            && self.sampling_threshold > 0
+            && self.sampling.threshold > 0
         {
             self.awaiting_steps.push((witness.executor, step));
         }
@@ -99,6 +108,11 @@ impl Verification {
         if (is_resumed || depth > 0 && !is_check) && (is_check || !record.is_paid) {
             self.record_awaiting_step(step, record.witness);
         }
+    }
+
+    pub fn merge_sample(&mut self, steps: Vec<StepIndex>, awaiting: Vec<(NodeIndex, StepIndex)>) {
+        self.sampled_steps.extend(steps);
+        self.awaiting_steps.extend(awaiting);
     }
 
     fn set_sampled(&mut self, step: StepIndex, is_sampled: bool) {

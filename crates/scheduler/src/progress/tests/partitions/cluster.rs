@@ -34,6 +34,7 @@ pub struct Cluster {
     /// The global step and the mode of each execution or memo hit on a worker.
     pub executions: Vec<(StepIndex, ExecutionMode)>,
     executed_keys: BTreeSet<Hash>,
+    /// From partition 1.
     partitions: Vec<Partition>,
     now: Duration,
 }
@@ -41,14 +42,15 @@ pub struct Cluster {
 impl Cluster {
     /// Without `map`, one run has the whole graph.
     pub fn new(workload: Workload, map: Option<PartitionMap>, seed: u64) -> Self {
-        let root = workload.plan_run();
-        let partitions = map.as_ref().map_or(Vec::new(), |map| root.split_run(map));
+        let mut root = workload.plan_run();
+        let epochs = vec![0; map.as_ref().map_or(1, PartitionMap::count_partitions)];
+        let partitions = map.as_ref().map_or(Vec::new(), |map| root.split_run(map, &epochs));
         let step_count = workload.graph.step_count();
         let mut cluster = Self {
             workload,
             map: map.unwrap_or(PartitionMap(vec![0; step_count])),
             owners: Vec::new(),
-            epochs: vec![0; partitions.len().max(1)],
+            epochs,
             messages: Vec::new(),
             random: StdRng::seed_from_u64(seed),
             network_fault_rate: 0.0,
@@ -61,23 +63,21 @@ impl Cluster {
             partitions,
             now: Duration::ZERO,
         };
-        cluster.owners = match cluster.partitions.len() {
-            0 => vec![cluster.create_owner(0, root, (0..step_count as StepIndex).collect())],
-            count => (0..count).map(|index| cluster.start_partition(index)).collect(),
-        };
+        let root = cluster.create_owner(0, root, (0..step_count as StepIndex).collect());
+        let others = (1..cluster.epochs.len()).map(|index| cluster.start_partition(index));
+        cluster.owners = [root].into_iter().chain(others).collect();
         cluster
     }
 
     fn start_partition(&self, index: usize) -> Owner {
-        let partition: Partition = wire::decode(&wire::encode(&self.partitions[index])).unwrap();
+        let Some(offset) = index.checked_sub(1) else {
+            let mut root = self.workload.plan_run();
+            root.split_run(&self.map, &self.epochs);
+            return self.create_owner(0, root, (0..self.map.0.len() as StepIndex).collect());
+        };
+        let partition: Partition = wire::decode(&wire::encode(&self.partitions[offset])).unwrap();
         let (context, planning) = (self.workload.context.clone(), (0, PlacementPolicy::Planned, 0));
         let mut run = Progress::from_partition(partition.clone(), &self.epochs, context, planning);
-        let answers = self.workload.evaluate_steps();
-        for step in &self.workload.published_steps {
-            if let Some(local_step) = partition.find_local_step(*step) {
-                run.apply_publication(local_step, answers[*step as usize].unwrap().1);
-            }
-        }
         run.set_workers(create_workers(WORKER_COUNT));
         self.create_owner(index, run, partition.global_steps)
     }
@@ -141,8 +141,8 @@ impl Cluster {
             for assigned in assignment.steps {
                 let partition = self.map.get_partition(global_steps[assigned.step as usize]);
                 assert_eq!(usize::from(partition), index, "an import was assigned");
-                let mut exports = self.partitions.get(index).into_iter().flat_map(|p| &p.exports);
-                assert!(!(assigned.is_transient && exports.any(|e| e.step == assigned.step)));
+                let is_export = run.placement.partition.boundary_steps.contains(&assigned.step);
+                assert!(!(assigned.is_transient && is_export));
                 assigned_steps.insert((node, assigned.step), assigned);
             }
             for route in assignment.routes {
@@ -241,13 +241,13 @@ impl Cluster {
         if run.boundary.is_none() {
             return;
         }
-        let (records, watermark) = run.take_records_with_watermark();
+        let records = run.take_records();
         for (key, record) in records.iter().map(|record| record.to_step_record(run.context())) {
             let step = self.workload.hashes.iter().position(|hash| *hash == key).unwrap();
             assert_eq!(usize::from(self.map.0[step]), index, "an import was recorded");
             self.evidence.entry(key).or_default().extend(record.evidence.iter().map(|e| e.outcome));
         }
-        run.release_entries(watermark);
+
         while let Some(message) = run.poll_owner_message() {
             self.messages.push(wire::decode(&wire::encode(&message)).unwrap());
         }

@@ -59,20 +59,6 @@ fn run_with_a_budget_is_not_split() {
 }
 
 #[test]
-fn entries_wait_for_the_records_that_precede_them() {
-    let mut cluster = start_chain(2);
-    let run = &mut cluster.owners[0].run;
-    run.update_plan();
-    let (_, earlier_watermark) = run.take_records_with_watermark();
-    run.report_execution(run.get_assignee(0), 0);
-    let (_, watermark) = run.take_records_with_watermark();
-    run.release_entries(earlier_watermark);
-    assert!(run.poll_owner_message().is_none());
-    run.release_entries(watermark);
-    assert!(matches!(run.poll_owner_message().unwrap().entries[..], [OwnerEntry::Settled { .. }]));
-}
-
-#[test]
 fn job_without_losses_sends_one_entry_for_each_import() {
     let seals = finish_chain(3).collect_seals(&BTreeSet::new());
     let queued_counts = Vec::from_iter(seals.into_iter().map(|seal| seal.queued_counts));
@@ -183,7 +169,7 @@ fn message_of_a_replaced_owner_is_ignored() {
         cluster.replace_owner(replaced_index);
         cluster.drive_owner(1);
         assert!(cluster.owners[1].run.handle_owner_message(message).is_none());
-        assert!(cluster.owners[1].run.is_waiting_for_imports());
+        assert!(cluster.owners[1].run.dependencies.steps[0].is_pending());
     }
 }
 
@@ -275,18 +261,22 @@ fn job_that_executes_twice_finishes_after_each_owner_has_checked_its_own_steps()
 }
 
 #[test]
-fn fork_neither_checks_nor_recomputes_an_import() {
-    let cluster = finish_chain(2);
-    let mut fork = cluster.owners[1].run.fork_for_checks(vec![1]);
+fn fork_of_the_root_recomputes_the_input_of_a_merged_step() {
+    let mut cluster = finish_chain(3);
+    for index in [1, 2] {
+        let outcomes = cluster.owners[index].run.export_all_outcomes();
+        cluster.owners[0].run.merge_outcomes(outcomes);
+    }
+    assert!(!cluster.owners[2].run.request_check(0, CheckPurpose::Sampled, &[]));
+    assert!(!cluster.owners[0].run.request_check(2, CheckPurpose::Sampled, &[]));
+    let mut fork = cluster.owners[0].run.fork_for_checks(vec![2]);
     fork.set_workers(create_workers(WORKER_COUNT));
-    assert!(!fork.request_check(0, CheckPurpose::Sampled, &[]));
-    assert!(fork.request_check(1, CheckPurpose::Sampled, &[]));
+    assert!(fork.request_check(2, CheckPurpose::Sampled, &[]));
     fork.update_plan();
     assert!(fork.take_value_requests().is_some());
     fork.handle_lenders(std::iter::empty(), &[]);
     fork.update_plan();
-    assert!(fork.is_waiting_for_imports());
-    assert_eq!(fork.placement.dispatcher.find_worker(0), None);
+    assert_eq!(fork.count_assigned_steps(), 3);
 }
 
 #[test]

@@ -21,12 +21,13 @@ fn generate_cluster(seed: u64, has_publications: bool) -> Cluster {
         }
     }
     let range_count = random.random_range(1..=WORKER_COUNT as u8);
-    let map = match random.random_bool(0.5) {
+    let mut map = match random.random_bool(0.5) {
         true => workload.plan_run().create_partition_map(range_count),
         false => PartitionMap(
             workload.hashes.iter().map(|_| random.random_range(0..=range_count)).collect(),
         ),
     };
+    workload.published_steps.iter().for_each(|step| map.0[*step as usize] = ROOT_PARTITION);
     let mut cluster = Cluster::new(workload, Some(map), seed);
     cluster.network_fault_rate = 0.2;
     cluster
@@ -160,10 +161,7 @@ fn partitioned_job_has_the_outputs_and_bill_of_the_unpartitioned_job() {
             cluster.owners.iter().map(|owner| count(&owner.run)).sum::<u64>()
         };
         assert_eq!(sum_counts(Progress::count_finished_steps), reference.count_finished_steps());
-        assert_eq!(
-            sum_counts(Progress::count_memo_hits) + seal.duplicate_count,
-            reference.count_memo_hits()
-        );
+        assert_eq!(seal.uncharged_step_count, reference.count_memo_hits());
     }
     assert!(duplicate_count > SEED_COUNT / 5, "only {duplicate_count} keys were charged twice");
 }

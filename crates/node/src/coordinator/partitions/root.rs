@@ -1,0 +1,251 @@
+//! Splits a job's first plan, starts the owners, and follows their status.
+
+use super::inputs::InputRequests;
+use super::{PartitionEvent, Partitions};
+use crate::coordinator::driver::{Event, RunDriver};
+use crate::rpc::CALL_TIMEOUT;
+use crate::rpc::partitions::{
+    Directive, PartitionSpec, PartitionStatus, PollPartition, StartPartition,
+};
+use futures::future::{BoxFuture, FutureExt, Shared};
+use hashfold_model::NodeIndex;
+use hashfold_scheduler::{Manifest, Partition, PartitionIndex, RunId, RunOwner};
+use hashfold_transport::Rpc;
+use std::{sync::Arc, time::Duration};
+use tokio::sync::oneshot;
+
+/// A partition may have tens of megabytes, and the root sends all of them at once.
+pub(super) const TRANSFER_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Why the job must be resumed from its records.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum PartitionFailure {
+    /// An owner has stopped, or cannot reach another one.
+    LostOwner,
+    /// Lost values depend on one another across many partitions, at a round trip for each.
+    DeepRecomputation,
+    /// See `Ledger::lacks_cost`.
+    MissingCost,
+}
+
+pub(super) struct RemotePartition {
+    pub index: PartitionIndex,
+    /// Yields whether the owner has received the partition.
+    start: Shared<BoxFuture<'static, bool>>,
+    /// As of its last reply to the current directive.
+    is_complete: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Root {
+    /// From partition 1.
+    pub remote_partitions: Vec<RemotePartition>,
+    pub directive: Directive,
+    pub input_requests: InputRequests,
+    /// Set while the partitions are in the state that the proposed `Finish` pays for.
+    pub manifest_sender: Option<oneshot::Sender<Arc<Manifest>>>,
+    /// Of the accepted seals: the lowest claim baseline, and the lowest confirmed view.
+    pub baseline_log_index: Option<u64>,
+    pub confirmed_view_version: Option<u64>,
+}
+
+impl RunDriver {
+    pub(in crate::coordinator) fn is_root(&self) -> bool {
+        self.partitions.as_ref().is_some_and(|partitions| partitions.root.is_some())
+    }
+
+    pub(super) fn find_root(&mut self) -> Option<&mut Root> {
+        self.partitions.as_mut()?.root.as_mut()
+    }
+
+    pub(super) fn root(&self) -> &Root {
+        self.partitions().root.as_ref().expect("the driver is a root")
+    }
+
+    pub(super) fn root_mut(&mut self) -> &mut Root {
+        self.find_root().expect("the driver is a root")
+    }
+
+    /// The caller must then drop the driver, which makes no further progress.
+    pub fn wait_for_partition_failure(&self) -> impl Future<Output = PartitionFailure> + use<> {
+        let failure = self.partition_failure.clone();
+        async move { *failure.wait().await }
+    }
+
+    pub(super) fn fail_partitions(&self, failure: PartitionFailure) {
+        self.partition_failure.set(failure).ok();
+    }
+
+    /// Splits the run if its first plan is large enough. Call it before each `poll_assignment`.
+    pub(in crate::coordinator) fn split_run(&mut self, is_provisional: bool) {
+        let step_count = self.progress.count_assigned_steps();
+        if step_count == 0
+            || !std::mem::take(&mut self.may_split)
+            || step_count < self.coordinator.options.scale().min_partitioned_step_count
+        {
+            return;
+        }
+        let range_count = (self.progress.count_workers() as f64).sqrt().ceil() as u8;
+        let (progress, epoch) = (&mut self.progress, self.epoch);
+        let partitions = self.coordinator.run_in_place(step_count, || {
+            let map = progress.create_partition_map(range_count);
+            // A single owner would have all the work of the root.
+            let count = Some(map.count_partitions()).filter(|count| *count > 2)?;
+            Some(progress.split_run(&map, &vec![epoch; count]))
+        });
+        let Some(partitions) = partitions else { return };
+        tracing::trace!(target: "mechanism", "partitions");
+        let nodes = partitions.iter().map(|partition| self.choose_owner(partition));
+        let nodes = Vec::from_iter([self.coordinator.index].into_iter().chain(nodes));
+        tracing::debug!(job = %self.progress.context().job, owners = ?nodes, "split the plan");
+        let owners = nodes.into_iter().map(|node| RunOwner { node, epoch }).collect();
+        self.partitions = Some(Partitions::new(owners, Some(Root::default())));
+        self.start_partitions(partitions, is_provisional);
+        if !is_provisional {
+            self.continue_partitions();
+        }
+    }
+
+    /// The home of a random step, so that concurrent jobs have different owners.
+    fn choose_owner(&self, partition: &Partition) -> NodeIndex {
+        let plan = &partition.plan;
+        let draw = self.coordinator.create_serial().wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
+        let (head, tail) = plan.split_at(draw as usize % plan.len());
+        let mut homes = tail.iter().chain(head).map(|planned| planned.home);
+        homes.find(|home| *home != self.coordinator.index).unwrap_or(self.coordinator.index)
+    }
+
+    fn start_partitions(&mut self, partitions: Vec<Partition>, is_provisional: bool) {
+        let mut messages =
+            Vec::from_iter(std::iter::from_fn(|| self.progress.poll_owner_message()));
+        for partition in partitions {
+            let (index, owners) = (partition.index, self.partitions().owners.clone());
+            let (run, node) = (self.id.with_partition(index), owners[usize::from(index)].node);
+            // The memo hits that the partition reads. The owner applies them before any other message.
+            let mut first_messages = Vec::new();
+            while let Some(position) = messages.iter().position(|m| m.receiver.0 == index) {
+                let message = messages.swap_remove(position);
+                self.progress.handle_acknowledgement(message.create_acknowledgement());
+                messages.extend(self.progress.poll_owner_message());
+                first_messages.push(message);
+            }
+            let context = self.progress.context().clone();
+            let spec =
+                PartitionSpec { run, owners, context, partition, first_messages, is_provisional };
+            let (coordinator, spec) = (self.coordinator.clone(), Arc::new(spec));
+            let starting = self.coordinator.tasks.spawn_with_result(async move {
+                let create_request = || StartPartition(spec.clone());
+                coordinator.call_owner(node, create_request, TRANSFER_TIMEOUT).await.is_ok()
+            });
+            let start = starting.map(|result| result == Some(true)).boxed().shared();
+            let remote = RemotePartition { index, start, is_complete: false };
+            self.root_mut().remote_partitions.push(remote);
+        }
+    }
+
+    pub(super) fn list_remote_partitions(&self) -> Vec<PartitionIndex> {
+        self.root().remote_partitions.iter().map(|remote| remote.index).collect()
+    }
+
+    /// The future yields `None` if the owner is lost.
+    pub(super) fn call_partition<T, R: Rpc<Reply = Option<T>>, F: Fn(RunId) -> R>(
+        &self,
+        partition: PartitionIndex,
+        create_request: F,
+        timeout: Duration,
+    ) -> impl Future<Output = Option<T>> + use<T, R, F> {
+        let (coordinator, run) = (self.coordinator.clone(), self.id.with_partition(partition));
+        let node = self.partitions().owners[usize::from(partition)].node;
+        let start = self.root().remote_partitions[usize::from(partition) - 1].start.clone();
+        async move {
+            start.await.then_some(())?;
+            coordinator.call_owner(node, || create_request(run), timeout).await.ok()?
+        }
+    }
+
+    /// Sends a new directive, so that only later replies count.
+    pub(in crate::coordinator) fn continue_partitions(&mut self) {
+        if !self.is_root() {
+            return;
+        }
+        self.advance_directive();
+        self.partitions_mut().is_stopped = false;
+        if self.root().directive.requests_checks {
+            self.progress.request_all_checks();
+        }
+        self.list_remote_partitions()
+            .into_iter()
+            .for_each(|index| self.poll_partition(index, false));
+    }
+
+    pub(super) fn advance_directive(&mut self) -> u64 {
+        self.progress.set_job_seal(None);
+        let root = self.root_mut();
+        root.remote_partitions.iter_mut().for_each(|remote| remote.is_complete = false);
+        root.manifest_sender = None;
+        root.directive.sequence += 1;
+        root.directive.sequence
+    }
+
+    fn poll_partition(&self, partition: PartitionIndex, was_complete: bool) {
+        let directive @ Directive { sequence, .. } = self.root().directive;
+        let create_request = move |run| PollPartition { run, directive, was_complete };
+        let call = self.call_partition(partition, create_request, CALL_TIMEOUT);
+        self.spawn_event(call.map(move |status| {
+            Event::Partition(PartitionEvent::Status { partition, sequence, status })
+        }));
+    }
+
+    pub(super) fn handle_partition_status(
+        &mut self,
+        partition: PartitionIndex,
+        sequence: u64,
+        status: Option<PartitionStatus>,
+    ) {
+        if sequence != self.root().directive.sequence {
+            return;
+        }
+        let Some(status) = status else { return self.fail_partitions(PartitionFailure::LostOwner) };
+        self.poll_partition(partition, status.is_complete);
+        self.apply_partition_status(partition, status);
+    }
+
+    pub(super) fn apply_partition_status(
+        &mut self,
+        partition: PartitionIndex,
+        status: PartitionStatus,
+    ) {
+        if status.has_unreachable_peer {
+            self.fail_partitions(PartitionFailure::LostOwner);
+        } else if status.run.lacks_cost {
+            self.fail_partitions(PartitionFailure::MissingCost);
+        } else if status.has_deep_recomputation || self.progress.has_deep_recomputation() {
+            self.fail_partitions(PartitionFailure::DeepRecomputation);
+        }
+        let remote = &mut self.root_mut().remote_partitions[usize::from(partition) - 1];
+        remote.is_complete = status.is_complete;
+        self.progress.set_partition_status(partition, status.run);
+    }
+
+    /// True for any driver but a root.
+    pub(in crate::coordinator) fn are_partitions_complete(&self) -> bool {
+        !self.is_root() || self.root().remote_partitions.iter().all(|remote| remote.is_complete)
+    }
+
+    /// Like `Progress::request_all_checks`, for every partition.
+    pub fn request_all_checks(&mut self) -> bool {
+        match self.find_root() {
+            // A seal shows whether the checks have settled further steps.
+            Some(root) => !std::mem::replace(&mut root.directive.requests_checks, true),
+            None => self.progress.request_all_checks(),
+        }
+    }
+
+    /// Like `Progress::reconfirm_outputs`, for every partition.
+    pub fn request_reconfirmation(&mut self) {
+        self.progress.reconfirm_outputs();
+        if let Some(root) = self.find_root() {
+            root.directive.reconfirmation_count += 1;
+        }
+    }
+}

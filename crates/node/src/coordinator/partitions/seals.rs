@@ -1,0 +1,148 @@
+//! Stops every partition, and combines their ledgers and answers on the root.
+
+use super::root::TRANSFER_TIMEOUT;
+use super::{PartitionFailure, list_epochs};
+use crate::coordinator::driver::RunDriver;
+use crate::rpc::partitions::{PartitionSeal, SealPartition};
+use futures::future::{FutureExt, TryFutureExt, try_join_all};
+use hashfold_scheduler::{JobSeal, Seal, SealRejection, combine_seals};
+use std::{collections::BTreeSet, time::Duration};
+use tokio::time::Instant;
+
+/// Entries and log entries that are in transit make a set of seals inconsistent for a moment.
+const RETRY_DELAY_INCREMENT: Duration = Duration::from_millis(5);
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
+
+/// Yields `None` as soon as one of `calls` does.
+pub(super) fn join_calls<T>(
+    calls: Vec<impl Future<Output = Option<T>>>,
+) -> impl Future<Output = Option<Vec<T>>> {
+    let calls = calls.into_iter().map(|call| call.map(|reply| reply.ok_or(())));
+    try_join_all(calls).map_ok_or_else(|()| None, Some)
+}
+
+impl RunDriver {
+    /// Like [`Self::apply_faults`]. A root also obtains a consistent set of seals with that fault
+    /// count, and with `includes_answers` the outputs' outcomes. They are valid until it handles
+    /// another event. After a [`PartitionFailure`] it never returns.
+    pub async fn seal_partitions(&mut self, includes_answers: bool) -> u64 {
+        if !self.is_root() {
+            return self.apply_faults();
+        }
+        let fault_count = self.collect_seals(includes_answers).await;
+        match fault_count.filter(|_| !self.partition_failure.initialized()) {
+            Some(fault_count) => fault_count,
+            None => {
+                self.fail_partitions(PartitionFailure::LostOwner);
+                std::future::pending().await
+            }
+        }
+    }
+
+    async fn collect_seals(&mut self, includes_answers: bool) -> Option<u64> {
+        let (mut shared_prefixes, mut delay) = (BTreeSet::new(), Duration::ZERO);
+        self.stop_partition();
+        while !self.partition_failure.initialized() {
+            let replies = self.request_seals(includes_answers, &shared_prefixes);
+            let (remote_seals, replies): (Vec<_>, Vec<_>) =
+                self.serve_during(replies).await?.into_iter().unzip();
+            for (partition, reply) in (1..=u8::MAX).zip(&replies) {
+                self.apply_partition_status(partition, reply.status.clone());
+            }
+            let (fault_count, own_seal) = self.create_seal(&shared_prefixes).await;
+            let seals = Vec::from_iter([own_seal].into_iter().chain(remote_seals));
+            let epochs = list_epochs(&self.partitions().owners);
+            let combine = || combine_seals(&seals, &epochs, fault_count);
+            match self.coordinator.run_in_place(self.progress.graph().step_count(), combine) {
+                Ok(seal) => return self.accept_seals(seal, replies).await.map(|()| fault_count),
+                Err(SealRejection::SharedPrefixes(prefixes)) => shared_prefixes.extend(prefixes),
+                Err(SealRejection::MissingCost(_)) => {
+                    self.fail_partitions(PartitionFailure::MissingCost)
+                }
+                Err(rejection) => {
+                    tracing::debug!(job = %self.progress.context().job, %rejection, "sealing again");
+                    self.serve_during(tokio::time::sleep(delay)).await;
+                    delay = MAX_RETRY_DELAY.min(delay + RETRY_DELAY_INCREMENT);
+                }
+            }
+        }
+        None
+    }
+
+    fn request_seals(
+        &mut self,
+        includes_answers: bool,
+        shared_prefixes: &BTreeSet<u64>,
+    ) -> impl Future<Output = Option<Vec<(Seal, PartitionSeal)>>> + use<> {
+        self.advance_directive();
+        let directive = self.root().directive;
+        let call_partition = |partition| {
+            let shared_prefixes = shared_prefixes.clone();
+            let create_request = move |run| {
+                let shared_prefixes = shared_prefixes.clone();
+                SealPartition { run, directive, shared_prefixes, includes_answers }
+            };
+            self.call_partition(partition, create_request, TRANSFER_TIMEOUT)
+        };
+        join_calls(self.list_remote_partitions().into_iter().map(call_partition).collect())
+    }
+
+    async fn accept_seals(&mut self, seal: JobSeal, replies: Vec<PartitionSeal>) -> Option<()> {
+        // Announcing and arbitrating a fault needs its step's ancestors.
+        if replies.iter().any(|reply| reply.has_faults) {
+            let outcomes = join_calls(self.request_outcomes()).await?;
+            outcomes.into_iter().for_each(|outcomes| self.progress.merge_outcomes(outcomes));
+        }
+        let root = self.root_mut();
+        root.baseline_log_index = replies.iter().filter_map(|reply| reply.baseline_log_index).min();
+        root.confirmed_view_version =
+            replies.iter().map(|reply| reply.confirmed_view_version).min();
+        replies.into_iter().for_each(|reply| self.progress.merge_outcomes(reply.answers));
+        self.progress.set_job_seal(Some(seal));
+        Some(())
+    }
+
+    fn stop_partition(&mut self) {
+        self.handle_reports(usize::MAX, Instant::now());
+        self.partitions_mut().is_stopped = true;
+    }
+
+    async fn create_seal(&mut self, shared_prefixes: &BTreeSet<u64>) -> (u64, Seal) {
+        self.flush_records().await;
+        self.reconfirm_outputs();
+        let (fault_count, step_count) = (self.apply_faults(), self.progress.demanded_steps().len());
+        let create_seal = || self.progress.create_seal(fault_count, shared_prefixes);
+        (fault_count, self.coordinator.run_in_place(step_count, create_seal))
+    }
+
+    /// An owner's answer to `request`.
+    pub(super) async fn seal_partition(
+        &mut self,
+        request: &SealPartition,
+    ) -> (Seal, PartitionSeal) {
+        self.stop_partition();
+        if request.includes_answers {
+            self.progress.queue_remaining_origins();
+        }
+        let (_, seal) = self.create_seal(&request.shared_prefixes).await;
+        let answers = request.includes_answers.then(|| self.progress.export_output_outcomes());
+        let reply = PartitionSeal {
+            status: self.create_partition_status(false),
+            has_faults: request.includes_answers && !self.progress.list_faulted_steps().is_empty(),
+            answers: answers.unwrap_or_default(),
+            baseline_log_index: self.find_baseline_log_index(),
+            confirmed_view_version: self.get_confirmed_view_version(),
+        };
+        (seal, reply)
+    }
+
+    /// Of the other partitions' accepted seals, on a root.
+    pub(in crate::coordinator) fn find_sealed_baseline(&self) -> Option<u64> {
+        self.partitions.as_ref()?.root.as_ref()?.baseline_log_index
+    }
+
+    /// Likewise.
+    pub(in crate::coordinator) fn find_sealed_view_version(&self) -> Option<u64> {
+        self.partitions.as_ref()?.root.as_ref()?.confirmed_view_version
+    }
+}

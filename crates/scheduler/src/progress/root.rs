@@ -1,0 +1,127 @@
+//! The methods of [`Progress`] for the root of a partitioned run.
+//!
+//! The root keeps its run of the whole graph, so its local step indexes are the global ones. The steps
+//! of the other partitions become imports, whose outcomes it learns when it needs them.
+
+use super::Progress;
+use super::dependencies::{Precedent, Role};
+use super::status::RunStatus;
+use crate::partition::split_graph;
+use crate::{
+    Epoch, JobSeal, Partition, PartitionIndex, PartitionMap, PlannedStep, ROOT_PARTITION, Topology,
+};
+use hashfold_model::StepIndex;
+use std::sync::Arc;
+
+pub(super) struct RootState {
+    whole_topology: Arc<Topology>,
+    /// Indexed by partition. The root's own entry is empty.
+    pub statuses: Vec<RunStatus>,
+    /// The accepted seals, while every partition is stopped.
+    pub seal: Option<JobSeal>,
+}
+
+/// For the run of the whole graph, between `update_plan` and the first `poll_assignment`.
+impl Progress {
+    /// See [`PartitionMap::from_plan`]. A run that cannot be split gets only the root's partition.
+    pub fn create_partition_map(&self, range_count: u8) -> PartitionMap {
+        let range_count = if self.is_splittable() { range_count } else { 0 };
+        PartitionMap::from_plan(self.graph().step_count(), &self.list_planned_steps(), range_count)
+    }
+
+    /// A budget needs one order of all charges, and a nested run one list of its keys.
+    fn is_splittable(&self) -> bool {
+        let context = self.context();
+        context.budget.is_none() && context.depth == 0 && !context.is_check
+    }
+
+    fn list_planned_steps(&self) -> Vec<PlannedStep> {
+        let describe_step = |step| {
+            let home = self.placement.dispatcher.find_worker(step)?;
+            let state = &self.dependencies.steps[step];
+            state.is_pending().then_some(PlannedStep { step, home, rank: state.rank })
+        };
+        (0..self.graph().step_count() as StepIndex).filter_map(describe_step).collect()
+    }
+
+    /// Makes this run that of [`ROOT_PARTITION`], and returns the other partitions of `map`, in order.
+    /// `epochs` has the current epoch of each partition.
+    ///
+    /// # Panics
+    /// If `map` is of another graph, or takes a step with an outcome from the root.
+    pub fn split_run(&mut self, map: &PartitionMap, epochs: &[Epoch]) -> Vec<Partition> {
+        assert!(self.is_splittable(), "the run cannot be split");
+        let description = (&**self.graph(), &self.hashes()[..], &*self.dependencies.topology);
+        let mut partitions =
+            split_graph(description, self.outputs(), &self.list_planned_steps(), map);
+        let own_partition = partitions.remove(0);
+        partitions.iter_mut().for_each(|partition| self.add_known_state(partition));
+        self.restrict_to_root(own_partition, map, epochs);
+        partitions
+    }
+
+    fn add_known_state(&self, partition: &mut Partition) {
+        let objects = &self.placement.objects;
+        partition.sampling = self.verification.sampling;
+        for (index, global) in (0..).zip(&partition.global_objects) {
+            let location = objects.locations[*global as usize].clone();
+            partition.locations.extend(location.map(|location| (index, location)));
+            let literal = objects.literals.get(global);
+            partition.literals.extend(literal.map(|bytes| (index, bytes.clone())));
+        }
+        for (step, global) in (0..).zip(&partition.global_steps) {
+            match self.dependencies.steps[*global].precedent {
+                Precedent::None => {}
+                Precedent::Finished => partition.unlimited_steps.push(step),
+                Precedent::Paid => partition.paid_steps.push(step),
+            }
+        }
+    }
+
+    fn restrict_to_root(&mut self, mut partition: Partition, map: &PartitionMap, epochs: &[Epoch]) {
+        let is_own = |step| map.get_partition(step) == ROOT_PARTITION;
+        let dependencies = &mut self.dependencies;
+        for (_, state) in (0..).zip(dependencies.steps.iter_mut()).filter(|(s, _)| !is_own(*s)) {
+            assert!(state.is_pending(), "a step with an outcome must stay with the root");
+            state.role = Role::Import;
+        }
+        let topology = dependencies.topology.restrict_to_steps(is_own).into();
+        let whole_topology = std::mem::replace(&mut dependencies.topology, topology);
+        let statuses = vec![RunStatus::default(); epochs.len()];
+        self.root = Some(Box::new(RootState { whole_topology, statuses, seal: None }));
+        self.open_boundary(&mut partition, epochs);
+        let boundary = self.boundary.as_mut().expect("the boundary is open");
+        boundary.export_known_steps(&mut self.dependencies, &mut self.placement);
+        self.placement.discard_plan(self.dependencies.steps.len());
+    }
+}
+
+/// For the root after [`Self::split_run`].
+impl Progress {
+    fn root_mut(&mut self) -> &mut RootState {
+        self.root.as_mut().expect("the run has not been split")
+    }
+
+    pub fn set_partition_status(&mut self, partition: PartitionIndex, status: RunStatus) {
+        self.root_mut().statuses[usize::from(partition)] = status;
+    }
+
+    /// The run's totals are those of `seal`, until the partitions continue and it is set to `None`.
+    pub fn set_job_seal(&mut self, seal: Option<JobSeal>) {
+        self.root_mut().seal = seal;
+    }
+
+    pub fn is_root(&self) -> bool {
+        self.root.is_some()
+    }
+
+    /// `None` also for a run that is not split.
+    pub fn find_job_seal(&self) -> Option<&JobSeal> {
+        self.root.as_ref()?.seal.as_ref()
+    }
+
+    /// Lets samples and manifests cover every merged step. The run cannot continue afterwards.
+    pub fn restore_whole_topology(&mut self) {
+        self.dependencies.topology = self.root_mut().whole_topology.clone();
+    }
+}
