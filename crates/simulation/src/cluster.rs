@@ -71,7 +71,8 @@ struct Machine {
     process: Option<Node>,
 }
 
-/// Lowers each threshold below the size of the cluster in a third of the runs.
+/// Lowers each threshold below the size of the cluster in a third of the runs, and partitions the
+/// jobs in half of them.
 fn draw_scale_options(seed: u64) -> ScaleOptions {
     let (mut scale, mut random) = (ScaleOptions::default(), Random::new(seed));
     for (threshold, low_value) in [
@@ -84,7 +85,7 @@ fn draw_scale_options(seed: u64) -> ScaleOptions {
     ] {
         *threshold = random.choose_value([low_value, *threshold, *threshold]);
     }
-    scale.min_partitioned_step_count = 2;
+    scale.min_partitioned_step_count = random.choose_value([2, scale.min_partitioned_step_count]);
     scale
 }
 
