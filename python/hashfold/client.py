@@ -356,6 +356,10 @@ class Client:
         paths = [paths] if isinstance(paths, str | os.PathLike) else paths
         return self._connection.put_paths([os.fspath(path) for path in paths], is_input=False)
 
+    def protect_objects(self, hashes: Iterable[str]) -> None:
+        """Waits until the stored objects `hashes` survive the loss of any minority of the nodes."""
+        self._connection.protect_objects(list(hashes))
+
     def delete_objects(self, hashes: Iterable[str], *, recursive: bool = False) -> dict[str, str]:
         """Deletes uploads, and returns "deleted", "kept" or "not_found" for each object."""
         records = json.loads(self._connection.delete_objects(list(hashes), recursive))

@@ -1,40 +1,17 @@
-//! Packs uploads before any job asks for them.
-//!
-//! This is only an optimization: a hint that is lost or dropped leaves the work to
-//! `protect_objects`.
+//! Combines concurrent requests into full packs, and paces packing that no client waits for.
 
-use crate::packer::{BATCH_BYTES, Input};
-use crate::requirement::Requirement;
-use crate::{Priority, state::State};
-use hashfold_model::{Kind, Location, MAX_VOTERS_WITHOUT_PACKS, Set};
-use hashfold_transport::{Lane, Rpc, watch};
+use crate::packer::Input;
+use hashfold_model::Set;
+use hashfold_transport::watch;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::time::Duration;
-use tokio::sync::broadcast::error::RecvError;
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
 const MAX_QUEUED_COUNT: usize = 1 << 17;
-/// How long a partial batch waits for more uploads. Few large packs are much cheaper than many.
-const BATCH_TIMEOUT: Duration = Duration::from_secs(30);
-/// With many nodes down, fragments outweigh their pack by more than this, and packing is deferred.
-const MAX_EXPANSION: usize = 4;
 /// On a busy node, background packing pauses this many times as long as its last batch took.
 const PAUSE_FACTOR: u32 = 3;
 const MAX_PAUSE: Duration = Duration::from_secs(30);
-/// A node counts as busy for this long after an upload.
-const UPLOAD_ACTIVITY_DURATION: Duration = Duration::from_secs(1);
-
-#[derive(Serialize, Deserialize)]
-struct QueueObjects(Vec<Input>);
-
-impl Rpc for QueueObjects {
-    const METHOD: u16 = 311;
-    const LANE: Lane = Lane::Small;
-    type Reply = ();
-}
 
 #[derive(Default)]
 struct Queue {
@@ -69,7 +46,6 @@ impl Queue {
 pub struct BackgroundQueue {
     queue: watch::Sender<Queue>,
     pause_count: watch::Sender<usize>,
-    last_upload_time: Mutex<Option<Instant>>,
     /// When the next background batch may start on a busy node.
     resumption_time: Mutex<Option<Instant>>,
     /// Held for each pack that is created beside a job.
@@ -128,80 +104,15 @@ impl BackgroundQueue {
         result
     }
 
-    /// Limits packing to a quarter of the time while this node works on a job or receives uploads.
+    /// Limits packing to a quarter of the time while this node works on a job.
     pub async fn yield_to_foreground(&self) {
         let Some(resumption_time) = *self.resumption_time.lock() else { return };
         self.wait_until_idle(resumption_time).await;
     }
 
-    /// Waits until this node has no job and receives no uploads, but at most until `deadline`.
+    /// Waits until this node has no job, but at most until `deadline`.
     pub async fn wait_until_idle(&self, deadline: Instant) {
-        let waiting = async {
-            drop(self.pause_count.subscribe().wait_for(|count| *count == 0).await);
-            let get_idle_time =
-                || Some((*self.last_upload_time.lock())? + UPLOAD_ACTIVITY_DURATION);
-            while let Some(time) = get_idle_time().filter(|time| *time > Instant::now()) {
-                sleep_until(time).await;
-            }
-        };
-        _ = timeout_at(deadline, waiting).await;
-    }
-
-    async fn wait_for_batch(&self) -> Vec<Input> {
-        let mut queue = self.queue.subscribe();
-        drop(queue.wait_for(|queue| !queue.inputs.is_empty()).await);
-        let is_full = |queue: &Queue| queue.weight >= BATCH_BYTES;
-        drop(tokio::time::timeout(BATCH_TIMEOUT, queue.wait_for(is_full)).await);
-        drop(self.pause_count.subscribe().wait_for(|count| *count == 0).await);
-        let first_weight = self.queue.borrow().inputs.front().map_or(0, Input::get_weight);
-        self.take_inputs(BATCH_BYTES.max(first_weight))
-    }
-}
-
-pub fn start_tasks(state: &Arc<State>) {
-    state.register(|state, QueueObjects(inputs)| async move {
-        *state.background.last_upload_time.lock() = Some(Instant::now());
-        state.background.queue.send_modify(|queue| queue.push_inputs(&inputs, VecDeque::push_back));
-    });
-    let (forwarder, mut uploads) = (state.clone(), state.replication.subscribe_uploads());
-    state.tasks.spawn(async move {
-        loop {
-            match uploads.recv().await {
-                Ok(locations) => forwarder.forward_uploads(&locations),
-                Err(RecvError::Lagged(_)) => {}
-                Err(RecvError::Closed) => return,
-            }
-        }
-    });
-    state.tasks.spawn(state.clone().pack_queued_objects());
-}
-
-impl State {
-    /// Trees are left out: their lengths are unknown here, and they are small.
-    fn forward_uploads(&self, locations: &[Location]) {
-        if self.get_view().members().len() <= MAX_VOTERS_WITHOUT_PACKS {
-            return;
-        }
-        let blobs = locations.iter().filter(|location| location.handle.kind == Kind::Blob);
-        let inputs = blobs.map(|blob| Input { location: blob.clone(), length: blob.handle.size });
-        for (node, inputs) in self.group_by_packer(inputs.collect(), &Set::default()) {
-            self.transport.send(node, QueueObjects(inputs));
-        }
-    }
-
-    async fn pack_queued_objects(self: Arc<Self>) {
-        loop {
-            let batch = self.background.wait_for_batch().await;
-            let (voters, pending) = (self.control.get_voters(), self.control.get_pending_voters());
-            let requirement = Requirement::new(&self.get_view(), &voters, &pending);
-            let target_count = self.list_available_disks(&requirement).len();
-            let data_count = requirement.choose_data_count(target_count).unwrap_or(0);
-            if target_count <= MAX_EXPANSION * data_count
-                && let Err(error) =
-                    self.pack_objects(&requirement, batch, Priority::Background).await
-            {
-                tracing::debug!(%error, "uploads were not packed in the background");
-            }
-        }
+        let mut pause_count = self.pause_count.subscribe();
+        _ = timeout_at(deadline, pause_count.wait_for(|count| *count == 0)).await;
     }
 }

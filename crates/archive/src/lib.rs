@@ -8,6 +8,7 @@
 
 mod background;
 mod coding;
+mod deferral;
 mod encodings;
 mod expiry;
 mod fragments;
@@ -25,11 +26,14 @@ mod survey;
 mod transfer;
 
 pub use background::PauseGuard;
+pub use deferral::PackingEstimate;
+pub use manifest::{find_output_epoch, mark_output_coverage};
+pub use packer::PackingOptions;
 pub use protect::CoverJob;
 pub use restore::CoveredObjects;
 
 use hashfold_control::Control;
-use hashfold_model::{Coverage, Hash, Location, Set, TenantId};
+use hashfold_model::{Coverage, Hash, Location, ScaleOptions, Set, TenantId};
 use hashfold_replication::{FencingToken, Missing, Replication};
 use hashfold_store::{Disk, ObjectStore};
 use hashfold_transport::{Tasks, Transport};
@@ -47,12 +51,13 @@ pub struct ArchiveOptions {
     pub retention: Duration,
     /// The pause between two verifications of all local fragments.
     pub scrub_interval: Duration,
+    pub scale: ScaleOptions,
 }
 
 impl ArchiveOptions {
-    pub fn new(started_at_ms: u64) -> Self {
+    pub fn new(started_at_ms: u64, scale: ScaleOptions) -> Self {
         let day = Duration::from_secs(24 * 3600);
-        Self { started_at_ms, retention: 8 * day, scrub_interval: day }
+        Self { started_at_ms, retention: 8 * day, scrub_interval: day, scale }
     }
 }
 
@@ -60,7 +65,7 @@ impl ArchiveOptions {
 pub enum Priority {
     /// A client or a membership change waits for the packs.
     Awaited,
-    /// Packing yields to jobs and uploads.
+    /// Packing yields to jobs.
     Background,
 }
 
@@ -71,6 +76,9 @@ pub enum ArchiveError {
     Unavailable,
     #[error("no reachable replica or pack has object {0}")]
     Missing(Hash),
+    /// Only for a request with `is_deferrable`.
+    #[error("{} bytes are not packed yet", .0.unpacked_bytes)]
+    Deferred(PackingEstimate),
 }
 
 impl From<hashfold_store::Error> for ArchiveError {
@@ -109,6 +117,7 @@ impl Archive {
             pack_index: pack_index::PackIndex::open(disk, &tasks)?,
             batch_start_time: Default::default(),
             background: background::BackgroundQueue::default(),
+            packing_rate: Default::default(),
             restorer: restore::Restorer::default(),
             unsynced_budget: tokio::sync::Semaphore::new(transfer::MAX_UNSYNCED_BYTES),
             delegation_count: Default::default(),
@@ -128,7 +137,6 @@ impl Archive {
         protect::register_handlers(&state);
         restore::register_handlers(&state);
         survey::register_handlers(&state);
-        background::start_tasks(&state);
         refill::start_tasks(&state);
         state.tasks.spawn(state.clone().run_expiry());
         state.tasks.spawn(state.clone().run_scrub());
@@ -199,8 +207,7 @@ impl Archive {
         self.state.restore_lost_objects(coverage, token, roots).await
     }
 
-    /// Suspends this node's packing of uploads while the guard lives. Requested packing continues,
-    /// more slowly if its priority is [`Priority::Background`].
+    /// Slows this node's packing with [`Priority::Background`] while the guard lives.
     pub fn pause_background_packing(&self) -> PauseGuard {
         self.state.background.pause()
     }

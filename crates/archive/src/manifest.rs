@@ -1,6 +1,6 @@
 //! The list of a job's packs.
 
-use hashfold_model::{Hash, Set, wire};
+use hashfold_model::{Coverage, Hash, Set, wire};
 use serde::{Deserialize, Serialize};
 
 const FORMAT_VERSION: u8 = 3;
@@ -57,6 +57,28 @@ pub enum Manifest {
         pack: Hash,
         hash: Hash,
     },
+    /// The encoded `manifest` lists a finished job's outputs and report instead of its inputs.
+    Outputs {
+        removal_epoch: u64,
+        manifest: Vec<u8>,
+    },
+}
+
+/// Records that `coverage` has a job's outputs, which were granted in `removal_epoch`.
+pub fn mark_output_coverage(coverage: &mut Coverage, removal_epoch: u64) {
+    if let Coverage::Packs { manifest, .. } = coverage {
+        *manifest =
+            Manifest::Outputs { removal_epoch, manifest: manifest.to_vec() }.encode().into();
+    }
+}
+
+/// The epoch of [`mark_output_coverage`], or `None` if `coverage` has no packs of outputs.
+pub fn find_output_epoch(coverage: &Coverage) -> Option<u64> {
+    let Coverage::Packs { manifest, .. } = coverage else { return None };
+    match Manifest::decode(manifest)? {
+        Manifest::Outputs { removal_epoch, .. } => Some(removal_epoch),
+        _ => None,
+    }
 }
 
 impl Manifest {

@@ -7,7 +7,7 @@ use crate::requirement::{PackStatus, Requirement};
 use crate::state::State;
 use crate::{ArchiveError, Priority, Result};
 use futures::{StreamExt, TryStreamExt, stream};
-use hashfold_model::{Hash, Kind, Location, Set};
+use hashfold_model::{Hash, JobId, Kind, Location, Set};
 use hashfold_replication::{TransferMeter, split_by_size};
 use hashfold_store::CHUNK_BYTES;
 use serde::{Deserialize, Serialize};
@@ -21,6 +21,8 @@ pub const BATCH_BYTES: u64 = 32 << 20;
 /// In a large cluster a packer starts a partial batch at most once in this time for each node.
 /// Every node then receives at most 250 fragments of partial batches a second.
 const PARTIAL_BATCH_INTERVAL_PER_NODE: Duration = Duration::from_millis(4);
+/// How long a protection waits for others that could share its pack.
+const GATHERING_TIME_PER_NODE: Duration = Duration::from_micros(250);
 /// About the size of a piece's header.
 const PIECE_OVERHEAD_BYTES: u64 = 64;
 
@@ -38,6 +40,22 @@ impl Input {
 
     pub fn get_weight(&self) -> u64 {
         self.length.saturating_add(PIECE_OVERHEAD_BYTES)
+    }
+}
+
+/// When a request's objects are packed.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct PackingOptions {
+    pub priority: Priority,
+    /// The request fails with `Deferred` instead of packing or verifying many bytes.
+    pub is_deferrable: bool,
+    /// Packing stops when this job ends.
+    pub job: Option<JobId>,
+}
+
+impl From<Priority> for PackingOptions {
+    fn from(priority: Priority) -> Self {
+        Self { priority, is_deferrable: false, job: None }
     }
 }
 
@@ -97,21 +115,36 @@ impl State {
         self: &Arc<Self>,
         requirement: &Requirement,
         inputs: Vec<Input>,
-        priority: Priority,
+        PackingOptions { priority, is_deferrable, job }: PackingOptions,
     ) -> Result<Receipt> {
         self.initialize_horizon().await?;
         let mut receipt = Receipt::new(self.get_renewal_time_ms());
         let unpacked = self.collect_packed(requirement, inputs, &mut receipt).await?;
+        let (unpacked_bytes, requested_at) =
+            (unpacked.iter().map(Input::get_weight).sum(), Instant::now());
+        if is_deferrable {
+            self.check_immediate_packing(unpacked_bytes)?;
+        }
         let combines_requests = self.transport.has_relays();
         let batches = split_inputs(unpacked, BATCH_BYTES);
         if combines_requests && let Some(last_batch) = batches.last() {
             self.background.push_awaited_inputs(last_batch);
+            // Many clients protect their parts of one upload at once.
+            if job.is_none() {
+                sleep_until(
+                    requested_at + GATHERING_TIME_PER_NODE * requirement.disks.len() as u32,
+                )
+                .await;
+            }
         }
         for batch in batches {
             if priority == Priority::Background {
                 self.background.yield_to_foreground().await;
             }
             let mut batch_start_time = self.batch_start_time.lock().await;
+            if job.is_some_and(|job| self.has_job_ended(job)) {
+                return Err(ArchiveError::Unavailable);
+            }
             let batch = self.collect_packed(requirement, batch, &mut receipt).await?;
             if batch.is_empty() {
                 continue;
@@ -135,12 +168,19 @@ impl State {
                 return Err(ArchiveError::Unavailable);
             }
         }
+        if priority == Priority::Awaited {
+            self.packing_rate.record_request(unpacked_bytes, requested_at.elapsed());
+        }
         let index = self.pack_index.clone();
         self.tasks.spawn(async move { _ = index.sync().await });
         Ok(receipt)
     }
 
-    /// Returns unpacked local objects of other requests and uploads, to pack along with `batch`.
+    fn has_job_ended(&self, job: JobId) -> bool {
+        matches!(self.control.get_job(job), Ok(Some(entry)) if entry.end.is_some())
+    }
+
+    /// Returns unpacked local objects of other requests, to pack along with `batch`.
     /// A pack costs a message for every node, however small it is.
     async fn fill_batch(
         self: &Arc<Self>,

@@ -2,9 +2,9 @@
 
 use crate::coding::Piece;
 use crate::manifest::{Manifest, ShortHash, shorten_hash};
-use crate::packer::{Input, Receipt};
+use crate::packer::{Input, PackingOptions, Receipt};
 use crate::requirement::Requirement;
-use crate::{ArchiveError, Priority, Result, state::State};
+use crate::{ArchiveError, PackingEstimate, Priority, Result, state::State};
 use futures::{StreamExt, stream};
 use hashfold_control::{Command, Protection, RetentionCommand};
 use hashfold_model::{
@@ -29,7 +29,7 @@ pub const TREE_READ_CONCURRENCY: usize = 64;
 struct PackObjects {
     requirement: Arc<Requirement>,
     inputs: Vec<Input>,
-    priority: Priority,
+    options: PackingOptions,
 }
 
 impl Rpc for PackObjects {
@@ -42,11 +42,11 @@ impl Rpc for PackObjects {
 #[derive(Serialize, Deserialize)]
 pub struct CoverJob {
     pub token: FencingToken,
-    /// The stored objects that the job names, and its description.
+    /// The job's description, with its stored inputs or else with its outputs and report.
     pub hashes: Vec<Hash>,
     /// The job's current coverage, if it is being replaced.
     pub previous_coverage: Option<Coverage>,
-    pub priority: Priority,
+    pub options: PackingOptions,
 }
 
 impl Rpc for CoverJob {
@@ -57,7 +57,7 @@ impl Rpc for CoverJob {
 
 pub fn register_handlers(state: &Arc<State>) {
     state.register_relayed(|state, request: PackObjects| async move {
-        state.pack_objects(&request.requirement, request.inputs, request.priority).await
+        state.pack_objects(&request.requirement, request.inputs, request.options).await
     });
     state.register(|state, request: CoverJob| async move { state.cover_job(request).await });
 }
@@ -116,7 +116,7 @@ impl State {
     }
 
     async fn cover_job(&self, request: CoverJob) -> Result<Coverage> {
-        let CoverJob { token, hashes, previous_coverage, priority } = request;
+        let CoverJob { token, hashes, previous_coverage, options } = request;
         // A new coverage is built from replicas, so the old one first restores any that are lost.
         if let Some(coverage @ Coverage::Packs { .. }) = previous_coverage {
             self.restore_lost_objects(&coverage, token, hashes.clone()).await?;
@@ -129,7 +129,7 @@ impl State {
             return Ok(Coverage::Empty);
         }
         self.run_for_voters(|voters, pending_voters| {
-            self.cover_objects(token.tenant, roots.clone(), voters, pending_voters, priority)
+            self.cover_objects(token.tenant, roots.clone(), voters, pending_voters, options)
         })
         .await
     }
@@ -154,7 +154,13 @@ impl State {
             return Err(ArchiveError::Unavailable);
         }
         let covering = self.run_for_voters(|voters, pending_voters| {
-            self.cover_objects(tenant, roots.clone(), voters, pending_voters, Priority::Awaited)
+            self.cover_objects(
+                tenant,
+                roots.clone(),
+                voters,
+                pending_voters,
+                Priority::Awaited.into(),
+            )
         });
         if let coverage @ Coverage::Packs { .. } = covering.await? {
             let command = RetentionCommand::AddProtection(Protection { coverage, removal_epoch });
@@ -196,14 +202,14 @@ impl State {
         tenant: TenantId,
         requirement: &Requirement,
         roots: Vec<Location>,
-        priority: Priority,
+        options: PackingOptions,
     ) -> Result<Receipt> {
         let target_count = self.list_available_disks(requirement).len();
         requirement.choose_data_count(target_count).ok_or(ArchiveError::Unavailable)?;
         let inputs = self.expand_trees(roots).await?;
         let finding = self.find_non_uploads(tenant, inputs.iter().map(Input::hash).collect());
         let (receipt, non_uploads) =
-            tokio::join!(biased; self.request_packs(requirement, inputs, priority), finding);
+            tokio::join!(biased; self.request_packs(requirement, inputs, options), finding);
         let mut receipt = receipt?;
         receipt.listings.iter_mut().for_each(|listing| listing.mark_non_uploads(&non_uploads));
         Ok(receipt)
@@ -230,12 +236,15 @@ impl State {
         roots: Vec<Location>,
         voters: Vec<DiskId>,
         pending_voters: Vec<DiskId>,
-        priority: Priority,
+        options: PackingOptions,
     ) -> Result<Coverage> {
         let Some(requirement) = self.find_pack_requirement(&voters, &pending_voters) else {
+            if options.is_deferrable {
+                self.check_verification_cost(&roots, voters.len()).await?;
+            }
             return self.cover_with_replicas(tenant, roots, &voters).await;
         };
-        let mut receipt = self.pack_closures(tenant, &requirement, roots, priority).await?;
+        let mut receipt = self.pack_closures(tenant, &requirement, roots, options).await?;
         let mut manifest = Manifest::Listings(std::mem::take(&mut receipt.listings)).encode();
         if manifest.len() > MAX_INLINE_MANIFEST_BYTES {
             let object = Object::from_blob(manifest);
@@ -252,6 +261,16 @@ impl State {
             renewed_at_ms: receipt.renewed_at_ms,
             manifest: manifest.into(),
         })
+    }
+
+    async fn check_verification_cost(&self, roots: &[Location], voter_count: usize) -> Result<()> {
+        let max_bytes = roots.iter().map(|root| root.handle.size).fold(0, u64::saturating_add);
+        if self.check_immediate_verification(max_bytes, voter_count).is_ok() {
+            return Ok(());
+        }
+        // The size of a tree counts a blob once for each entry that names it.
+        let inputs = self.expand_trees(roots.to_vec()).await?;
+        self.check_immediate_verification(inputs.iter().map(|i| i.length).sum(), voter_count)
     }
 
     /// Two of the replicas may be lost next, so each is read, and replaced if it is damaged or gone.
@@ -324,7 +343,7 @@ impl State {
         &self,
         requirement: &Requirement,
         mut inputs: Vec<Input>,
-        priority: Priority,
+        options: PackingOptions,
     ) -> Result<Receipt> {
         let requirement = Arc::new(requirement.clone());
         self.initialize_horizon().await?;
@@ -334,21 +353,25 @@ impl State {
             let groups = self.group_by_packer(std::mem::take(&mut inputs), &failed_nodes);
             let requests = groups.iter().map(|(node, inputs)| {
                 let (requirement, inputs) = (requirement.clone(), inputs.clone());
-                (*node, PackObjects { requirement, inputs, priority })
+                (*node, PackObjects { requirement, inputs, options })
             });
             let replies = self.call_nodes(requests.collect::<Vec<_>>(), PACKING_TIMEOUT).await;
-            let mut failed_count = 0;
+            let (mut failed_count, mut estimates) = (0, Vec::new());
             let group_count = groups.len();
             for ((node, group), reply) in groups.into_iter().zip(replies) {
                 match reply {
                     Some(Ok(part)) => receipt.merge(part),
                     Some(Err(missing @ ArchiveError::Missing(_))) => return Err(missing),
+                    Some(Err(ArchiveError::Deferred(estimate))) => estimates.push(estimate),
                     Some(Err(ArchiveError::Unavailable)) | None => {
                         failed_count += 1;
                         failed_nodes.insert(node);
                         inputs.extend(group);
                     }
                 }
+            }
+            if let Some(estimate) = estimates.into_iter().reduce(PackingEstimate::merge) {
+                return Err(ArchiveError::Deferred(estimate));
             }
             if inputs.is_empty() {
                 return Ok(receipt);

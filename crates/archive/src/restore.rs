@@ -161,6 +161,9 @@ impl State {
         let (pack, hash) = match Manifest::decode(manifest).ok_or(ArchiveError::Unavailable)? {
             Manifest::Listings(listings) => return Ok(Arc::new(listings)),
             Manifest::Packed { pack, hash } => (pack, hash),
+            Manifest::Outputs { manifest, .. } => {
+                return Box::pin(self.read_listings(&manifest)).await;
+            }
         };
         if let Some((_, listings)) =
             self.restorer.manifest.lock().clone().filter(|(h, _)| *h == hash)

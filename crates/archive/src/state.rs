@@ -2,6 +2,7 @@
 
 use crate::ArchiveOptions;
 use crate::background::BackgroundQueue;
+use crate::deferral::PackingRate;
 use crate::fragments::FragmentStore;
 use crate::pack_index::PackIndex;
 use crate::refill::{DrainSurvey, ShareSurvey};
@@ -36,6 +37,7 @@ pub struct State {
     /// requests from packing an object twice, and lets a small request pass between larger batches.
     pub batch_start_time: tokio::sync::Mutex<Option<Instant>>,
     pub background: BackgroundQueue,
+    pub packing_rate: PackingRate,
     pub restorer: Restorer,
     /// One permit for each byte of a received fragment, until it is synced.
     pub unsynced_budget: Semaphore,

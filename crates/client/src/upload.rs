@@ -325,6 +325,19 @@ impl Client {
         Ok(run_concurrently(queries, 4).await?.into_iter().flatten().collect())
     }
 
+    /// Fails with [`ErrorCode::UnknownObjects`] unless a job could name all of `hashes`.
+    pub async fn check_stored_objects(&self, hashes: &[Hash]) -> Result<()> {
+        let missing_hashes = self.for_job_inputs().find_missing_objects(hashes).await?;
+        let Some(hash) = hashes.iter().find(|hash| missing_hashes.contains(*hash)) else {
+            return Ok(());
+        };
+        Err(ClientError::Rejected(crate::api::ErrorBody {
+            code: ErrorCode::UnknownObjects,
+            error: format!("unknown hash {hash}: the tenant has no such object"),
+            hashes: vec![*hash],
+        }))
+    }
+
     /// Returns once a job that names the objects `hashes` would be accepted without delay.
     pub async fn protect_objects(&self, hashes: &[Hash]) -> Result<()> {
         let body = binary::encode_hashes(hashes);

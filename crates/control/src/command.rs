@@ -181,6 +181,15 @@ pub enum Attachment {
     Stored(Handle),
 }
 
+impl Attachment {
+    pub fn find_stored_hash(&self) -> Option<Hash> {
+        match self {
+            Self::Stored(handle) => Some(handle.hash),
+            Self::Inline(_) => None,
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct JobSpec {
     pub tenant: TenantId,

@@ -23,6 +23,9 @@ pub struct ScaleOptions {
     /// In a larger cluster, a direct packet usually needs a new connection, so the grid also
     /// carries larger messages.
     pub max_node_count_with_open_connections: usize,
+    /// If a node would have to pack more bytes of a job's inputs, or verify ten times as many, the
+    /// job first runs for as long as that would take. It may finish, and then needs neither.
+    pub max_immediate_packing_bytes: usize,
     /// A worker lets its group's owner write a small batch that would contact more nodes than this.
     pub max_record_peer_count: usize,
     /// A coordinator lets a neighbor write a batch of this many records. That saves its own time,
@@ -46,6 +49,7 @@ impl Default for ScaleOptions {
             max_direct_member_count: 24,
             max_node_count_without_grid: 64,
             max_node_count_with_open_connections: 256,
+            max_immediate_packing_bytes: 8 << 20,
             max_record_peer_count: 24,
             min_delegated_record_count: 256,
             near_peer_count: 24,

@@ -82,6 +82,7 @@ fn draw_scale_options(seed: u64) -> ScaleOptions {
         (&mut scale.max_node_count_with_open_connections, 3),
         (&mut scale.near_peer_count, 1),
         (&mut scale.dedicated_coordinator_worker_count, 3),
+        (&mut scale.max_immediate_packing_bytes, 0),
     ] {
         *threshold = random.choose_value([low_value, *threshold, *threshold]);
     }

@@ -291,6 +291,11 @@ impl Connection {
         Ok(handles.iter().map(|handle| handle.hash.to_string()).collect())
     }
 
+    fn protect_objects(&self, python: Python<'_>, hashes: Vec<String>) -> PyResult<()> {
+        let hashes = parse_hashes(&hashes)?;
+        self.run_request(python, None, async |client| client.protect_objects(&hashes).await)
+    }
+
     fn find_missing_objects(
         &self,
         python: Python<'_>,

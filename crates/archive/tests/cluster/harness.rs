@@ -122,7 +122,12 @@ impl Cluster {
         let started_at_ms =
             (self.get_clock_origin_ms)(node) + self.started_at.elapsed().as_millis() as u64;
         let archive = Archive::start(
-            ArchiveOptions { started_at_ms, retention: RETENTION, scrub_interval: SCRUB_INTERVAL },
+            ArchiveOptions {
+                started_at_ms,
+                retention: RETENTION,
+                scrub_interval: SCRUB_INTERVAL,
+                scale: Default::default(),
+            },
             disk,
             store.clone(),
             replication.clone(),
@@ -253,7 +258,7 @@ impl Drop for Cluster {
 /// The request for a job that names the first of `objects`.
 pub fn create_cover_request(objects: &[Object], priority: Priority) -> CoverJob {
     let hashes = vec![objects[0].handle().hash];
-    CoverJob { token: TOKEN, hashes, previous_coverage: None, priority }
+    CoverJob { token: TOKEN, hashes, previous_coverage: None, options: priority.into() }
 }
 
 pub async fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {

@@ -5,8 +5,10 @@ mod large;
 mod resizing;
 mod survey;
 
-use harness::{Cluster, RETENTION, SCRUB_INTERVAL, TENANT, TOKEN, wait_until};
-use hashfold_archive::ArchiveError;
+use harness::{
+    Cluster, RETENTION, SCRUB_INTERVAL, TENANT, TOKEN, create_cover_request, wait_until,
+};
+use hashfold_archive::{ArchiveError, CoverJob, Priority};
 use hashfold_control::Command;
 use hashfold_model::{Coverage, Hash, Location, Map, Object, TenantId, Tree, TreeEntry};
 use hashfold_store::{Disk, remove_files};
@@ -95,19 +97,17 @@ async fn full_disks_cost_redundancy_and_then_acceptance() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn uploads_are_packed_once_in_the_background_unless_paused() {
+async fn uploads_are_packed_only_on_request_and_only_once() {
     let mut cluster = Cluster::start(7, 0).await;
-    let processes = cluster.processes.values();
-    let guards: Vec<_> = processes.map(|node| node.archive.pause_background_packing()).collect();
     let objects = cluster.upload_tree(&[20_000; 200]).await;
     sleep(Duration::from_secs(60)).await;
     assert_eq!(cluster.get_fragment_bytes(), 0);
-    drop(guards);
     let packed_bytes = 200 * 20_000 * 7 / 3;
-    wait_until("the upload is packed", || cluster.get_fragment_bytes() >= packed_bytes).await;
     let (coverage, _) =
         tokio::join!(cluster.protect_tree(&objects), cluster.protect_tree(&objects));
-    assert!(cluster.get_fragment_bytes() < packed_bytes + packed_bytes / 50);
+    assert!(
+        (packed_bytes..packed_bytes + packed_bytes / 50).contains(&cluster.get_fragment_bytes())
+    );
 
     let unknown_hash = Hash([9; 32]);
     let result =
@@ -136,7 +136,10 @@ async fn coverage_restores_no_other_object_of_a_shared_pack() {
         let placed = objects.iter().map(|object| (object.clone(), 0)).collect();
         client.replication.store_placed_objects(tenant, placed).await.unwrap();
     }
-    wait_until("the uploads are packed", || cluster.get_fragment_bytes() > 0).await;
+    // Like a packer that combines the requests of both tenants.
+    let hashes = covered.iter().chain(&foreign).map(|object| object.handle().hash).collect();
+    let request = CoverJob { hashes, ..create_cover_request(&covered, Priority::Awaited) };
+    client.archive.cover_job(request).await.unwrap();
     for (covered, foreign) in covered.into_iter().zip(foreign) {
         let (coverage, hash) = (cluster.protect_tree(&[covered]).await, foreign.handle().hash);
         let result = client.archive.restore_objects(&coverage, TOKEN, &[hash]).await;

@@ -90,6 +90,9 @@ pub enum ClientCommand {
         /// The graph file to write
         #[arg(short, long, value_name = "NEW_GRAPH")]
         output: PathBuf,
+        /// Also wait until the graph's inputs survive the loss of any minority of the nodes
+        #[arg(long)]
+        protect: bool,
     },
     /// Find results that were returned before, without running anything
     Lookup {
@@ -209,7 +212,9 @@ impl Context {
             Get { hash, output } => self.get_object(hash, output.as_deref(), is_json).await?,
             Delete { hashes, recursive } => return self.delete_objects(&hashes, recursive).await,
             Storage => self.print_storage().await?,
-            Upload { graph, output } => self.upload_graph(&graph, &output).await?,
+            Upload { graph, output, protect } => {
+                self.upload_graph(&graph, &output, protect).await?
+            }
             Faults => self.list_faults().await?,
             Estimate(graph) => self.estimate_graph(&graph).await?,
             Usage { csv, conditions } => {

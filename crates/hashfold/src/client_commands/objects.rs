@@ -64,7 +64,12 @@ impl Context {
         }
     }
 
-    pub(super) async fn upload_graph(&mut self, graph: &Path, output: &Path) -> anyhow::Result<()> {
+    pub(super) async fn upload_graph(
+        &mut self,
+        graph: &Path,
+        output: &Path,
+        protects_inputs: bool,
+    ) -> anyhow::Result<()> {
         ensure!(!output.is_dir(), "{} is a directory, expected a file", output.display());
         let source = GraphSource::read(graph)?;
         let mut file = source.parse()?;
@@ -79,11 +84,20 @@ impl Context {
             let modules = hashes.iter().zip(is_module).filter(|(_, is_module)| *is_module);
             let modules: Vec<Hash> = modules.map(|(hash, _)| *hash).collect();
             let mut distinct_hashes = hashfold_model::Set::default();
-            hashes.extend(file.list_consumed_hashes());
             hashes.retain(|hash| distinct_hashes.insert(*hash));
+            let uploaded_count = hashes.len();
+            hashes.extend(
+                file.list_consumed_hashes().into_iter().filter(|h| distinct_hashes.insert(*h)),
+            );
+            let protecting = async {
+                match protects_inputs {
+                    true => self.client.protect_objects(&hashes).await,
+                    false => self.client.check_stored_objects(&hashes[uploaded_count..]).await,
+                }
+            };
             // A failed distribution only delays the first job, so it does not fail the upload.
             let distribution = self.client.distribute_modules(&modules);
-            let (protection, _) = tokio::join!(self.client.protect_objects(&hashes), distribution);
+            let (protection, _) = tokio::join!(protecting, distribution);
             protection.map(|()| file_count)
         };
         let file_count = upload.await.map_err(|error| source.explain_error(error))?;

@@ -1,19 +1,86 @@
-//! Accepts a job once its description and inputs survive any minority (I10).
+//! Accepts a job once its description, and either its inputs or all its outputs, survive any
+//! minority (I10).
 
 use super::Jobs;
 use super::supervisor::LiveJob;
-use crate::types::{JobError, list_stored_objects};
-use hashfold_archive::{ArchiveError, CoverJob, Priority};
-use hashfold_control::{Attachment, Command, JobEntry, MembershipCommand};
-use hashfold_model::{Coverage, Graph, Hash, Member};
+use crate::types::{Answer, JobError, StoredReport, list_stored_objects};
+use hashfold_archive::{
+    ArchiveError, CoverJob, PackingEstimate, PackingOptions, Priority, mark_output_coverage,
+};
+use hashfold_control::{Command, JobEntry, MembershipCommand};
+use hashfold_model::{Coverage, Graph, Hash, JobId, Member};
+use hashfold_scheduler::{Progress, StepResolution};
+use hashfold_transport::watch;
 use std::time::Duration;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 /// A job that nobody asks to have accepted may finish first, and then needs no pack.
 const ACCEPTANCE_DELAY: Duration = Duration::from_secs(3);
-/// A job with a lost input that no output needs can finish, but can never be accepted.
-const COVERAGE_TIMEOUT: Duration = Duration::from_secs(120);
+/// Packing beside a job takes this many times as long, so it is deferred for longer too.
+const BACKGROUND_DEFERRAL_FACTOR: u32 = 4;
+/// An unreachable input that no output needs blocks the inputs' coverage, but not the outputs'.
+const INPUT_COVERAGE_TIMEOUT: Duration = Duration::from_secs(120);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(200);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
+
+/// What a job whose outputs are complete has chosen to cover.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum CoverageTarget {
+    Inputs,
+    Outputs,
+}
+
+/// The acceptance of one run of a job.
+pub(super) struct Acceptance {
+    started_at: Instant,
+    /// Set once the archive has deferred the inputs' coverage.
+    estimate: watch::Sender<Option<PackingEstimate>>,
+    target: watch::Sender<Option<CoverageTarget>>,
+}
+
+impl Acceptance {
+    pub fn start() -> Self {
+        let (estimate, target) = Default::default();
+        Self { started_at: Instant::now(), estimate, target }
+    }
+
+    /// Lets the job run alone for as long as the inputs' coverage would take.
+    async fn wait_for_deferral(&self, priority: Priority) {
+        let Some(estimate) = *self.estimate.borrow() else { return };
+        let factor = if priority == Priority::Background { BACKGROUND_DEFERRAL_FACTOR } else { 1 };
+        let deadline = self.started_at + estimate.duration * factor;
+        timeout_at(deadline, self.wait_for_target(CoverageTarget::Inputs)).await.ok();
+    }
+
+    async fn wait_for_target(&self, expected: CoverageTarget) {
+        drop(self.target.subscribe().wait_for(|target| *target == Some(expected)).await);
+    }
+
+    /// Returns only if covering `output_bytes` is cheaper than covering the inputs.
+    async fn wait_until_outputs_are_cheaper(&self, output_bytes: u64) {
+        drop(self.estimate.subscribe().wait_for(Option::is_some).await);
+        if self.estimate.borrow().is_some_and(|estimate| estimate.unpacked_bytes <= output_bytes) {
+            self.target.send_modify(|target| *target = Some(CoverageTarget::Inputs));
+            std::future::pending().await
+        }
+    }
+}
+
+fn sum_output_bytes(progress: &Progress) -> u64 {
+    let sizes = progress.outputs().iter().filter_map(|step| match progress.get_resolution(*step) {
+        StepResolution::Settled(outcome) => Some(outcome.get_value()?.size),
+        _ => None,
+    });
+    sizes.fold(0, u64::saturating_add)
+}
+
+/// `log_index` is that of the placement before `coverage` was built.
+fn create_accept_commands(job: JobId, coverage: Coverage, log_index: u64) -> Vec<Command> {
+    // Replicas may have moved to a disk that was promoted since, which `coverage` does not list.
+    let precondition = matches!(coverage, Coverage::Replicas { .. })
+        .then_some(Command::Membership(MembershipCommand::ExpectPlacement { log_index }));
+    precondition.into_iter().chain([Command::Accept { job, coverage }]).collect()
+}
 
 impl Jobs {
     /// Keeps the job accepted while the voters change. It never returns.
@@ -22,34 +89,111 @@ impl Jobs {
         entry: &JobEntry,
         graph: &Graph,
         live: &LiveJob,
+        acceptance: &Acceptance,
     ) {
         let accept_in_background = async {
             // The coverage of a resumed job may need renewal at once.
             if self.storage.find_coverage(entry.id).is_none() {
-                tokio::time::sleep(ACCEPTANCE_DELAY).await;
+                sleep(ACCEPTANCE_DELAY).await;
             }
-            self.accept_repeatedly(entry, graph, Priority::Background).await;
+            self.accept_repeatedly(entry, graph, acceptance, Priority::Background).await;
         };
-        // Packing keeps its progress when it restarts with a higher priority.
+        let accepting = async {
+            // Packing keeps its progress when it restarts with a higher priority.
+            tokio::select! {
+                biased;
+                () = live.acceptance_requested.notified() => {}
+                () = accept_in_background => {}
+            }
+            self.accept_repeatedly(entry, graph, acceptance, Priority::Awaited).await
+        };
         tokio::select! {
             biased;
-            () = live.acceptance_requested.notified() => {}
-            () = accept_in_background => {}
+            () = acceptance.wait_for_target(CoverageTarget::Outputs) => {}
+            () = accepting => {}
         }
-        self.accept_repeatedly(entry, graph, Priority::Awaited).await;
+        // An `Accept` that was already proposed may still commit, and then needs renewal.
+        self.wait_for_accept_entry(entry).await;
+        self.accept_repeatedly(entry, graph, acceptance, Priority::Awaited).await
     }
 
-    /// Holds a job whose outputs are complete until it is accepted.
-    pub(super) async fn wait_for_coverage(&self, entry: &JobEntry, live: &LiveJob) {
+    async fn wait_for_accept_entry(&self, entry: &JobEntry) {
+        let is_accepted = |job: &JobEntry| job.coverage.is_some();
+        while self.storage.wait_for_job(entry.spec.tenant, entry.id, is_accepted).await.is_err() {
+            sleep(MIN_RETRY_DELAY).await;
+        }
+    }
+
+    /// Holds a job whose outputs are complete until its inputs are covered, unless that is impossible
+    /// or costs more than [`Self::cover_outputs`].
+    pub(super) async fn wait_for_input_coverage(
+        &self,
+        entry: &JobEntry,
+        progress: &mut Progress,
+        live: &LiveJob,
+        acceptance: &Acceptance,
+    ) {
         live.acceptance_requested.notify_one();
         live.status.lock().waiting_for = Some("the packs of its inputs".into());
-        let waiting =
-            self.storage.wait_for_job(entry.spec.tenant, entry.id, |job| job.coverage.is_some());
-        tokio::time::timeout(COVERAGE_TIMEOUT, waiting).await.ok();
+        let (graph, output_bytes) = (progress.graph().clone(), sum_output_bytes(progress));
+        tokio::select! {
+            biased;
+            () = self.wait_for_accept_entry(entry) => return,
+            () = acceptance.wait_until_outputs_are_cheaper(output_bytes) => {}
+            () = self.storage.wait_for_lost_input(entry.id, &graph) => {}
+            () = sleep(INPUT_COVERAGE_TIMEOUT) => {}
+        }
+        live.status.lock().waiting_for = Some("the packs of its outputs".into());
+        acceptance.target.send_modify(|target| *target = Some(CoverageTarget::Outputs));
+    }
+
+    /// If the job is not accepted, covers its outputs, report and description, and returns the
+    /// commands that accept it. They must share the log entry of `finish`: no unfinished job may rely
+    /// on this coverage.
+    pub(super) async fn cover_outputs(
+        &self,
+        entry: &JobEntry,
+        report: &StoredReport,
+        finish: &Command,
+    ) -> Result<Vec<Command>, JobError> {
+        // `wait_until_accepted` reports the loss of an input, which a new submission may repair.
+        let has_lost_input = report.failure_kinds.values().any(|kind| kind.is_object_lost());
+        let Command::Finish { end, .. } = finish else { return Ok(Vec::new()) };
+        if has_lost_input || self.storage.find_coverage(entry.id).is_some() {
+            return Ok(Vec::new());
+        }
+        let results = report.outputs.iter().filter_map(Answer::get_result);
+        let hashes = Vec::from_iter(results.map(|r| r.hash).chain(end.report.find_stored_hash()));
+        let mut description = entry.spec.description.find_stored_hash();
+        let mut retry_delay = MIN_RETRY_DELAY;
+        loop {
+            let log_index = self.control.get_placement_log_index();
+            let hashes = hashes.iter().copied().chain(description).collect();
+            match self.request_coverage(entry, hashes, Priority::Awaited, false).await {
+                Ok(mut coverage) => {
+                    mark_output_coverage(&mut coverage, self.get_closed_epoch(entry.spec.tenant));
+                    return Ok(create_accept_commands(entry.id, coverage, log_index));
+                }
+                Err(error) if retry_delay > MAX_RETRY_DELAY => {
+                    return Err(JobError::Unavailable(format!("cannot pack the outputs: {error}")));
+                }
+                // The description may be lost, and the job's results do not need it.
+                Err(_) if retry_delay > 4 * MIN_RETRY_DELAY => description = None,
+                Err(_) => {}
+            }
+            sleep(retry_delay).await;
+            retry_delay *= 2;
+        }
     }
 
     /// With `Priority::Background` it returns once the job is accepted, and otherwise never.
-    async fn accept_repeatedly(&self, entry: &JobEntry, graph: &Graph, priority: Priority) {
+    async fn accept_repeatedly(
+        &self,
+        entry: &JobEntry,
+        graph: &Graph,
+        acceptance: &Acceptance,
+        priority: Priority,
+    ) {
         let (mut views, mut retry_delay) = (self.view.clone(), MIN_RETRY_DELAY);
         loop {
             let coverage = self.storage.find_coverage(entry.id).map(|(_, coverage)| coverage);
@@ -62,13 +206,13 @@ impl Jobs {
             }) && !self.control.list_blocking_jobs().contains(&entry.id)
             {
                 retry_delay = MIN_RETRY_DELAY;
-                tokio::time::timeout(MAX_RETRY_DELAY, views.changed()).await.ok();
+                timeout(MAX_RETRY_DELAY, views.changed()).await.ok();
                 continue;
             }
-            if let Err(error) = self.accept_job(entry, graph, priority).await {
+            if let Err(error) = self.accept_job(entry, graph, acceptance, priority).await {
                 tracing::debug!(job = %entry.id, %error, "cannot accept the job yet");
             }
-            tokio::time::sleep(retry_delay).await;
+            sleep(retry_delay).await;
             retry_delay = MAX_RETRY_DELAY.min(2 * retry_delay);
         }
     }
@@ -85,27 +229,45 @@ impl Jobs {
         &self,
         entry: &JobEntry,
         graph: &Graph,
+        acceptance: &Acceptance,
         priority: Priority,
     ) -> Result<(), JobError> {
-        let mut hashes: Vec<Hash> = list_stored_objects(graph).map(|(_, hash)| hash).collect();
-        if let Attachment::Stored(handle) = &entry.spec.description {
-            hashes.push(handle.hash);
-        }
-        let previous_coverage = self.storage.find_coverage(entry.id).map(|(_, coverage)| coverage);
-        let token = self.read_fencing_token(entry.spec.tenant, entry.id);
-        let request = CoverJob { token, hashes, previous_coverage, priority };
-        let log_index = self.control.get_placement_log_index();
-        let result = self.archive.cover_job(request).await;
+        let is_accepted = self.storage.find_coverage(entry.id).is_some();
+        let (result, log_index) = loop {
+            if !is_accepted {
+                acceptance.wait_for_deferral(priority).await;
+            }
+            let inputs = list_stored_objects(graph).map(|(_, hash)| hash);
+            let hashes = inputs.chain(entry.spec.description.find_stored_hash()).collect();
+            let is_deferrable = !is_accepted && acceptance.estimate.borrow().is_none();
+            let log_index = self.control.get_placement_log_index();
+            match self.request_coverage(entry, hashes, priority, is_deferrable).await {
+                Err(ArchiveError::Deferred(estimate)) => {
+                    tracing::debug!(job = %entry.id, ?estimate, "deferred the inputs' coverage");
+                    acceptance.estimate.send_modify(|known| *known = Some(estimate));
+                }
+                result => break (result, log_index),
+            }
+        };
         if let Err(ArchiveError::Missing(hash)) = result {
             self.storage.restore_job_objects(entry.id, &[hash]).await;
         }
         let coverage = result.map_err(|error| JobError::Unavailable(error.to_string()))?;
-        // Replicas may have moved to a disk that was promoted since, which `coverage` does not list.
-        let precondition = matches!(coverage, Coverage::Replicas { .. })
-            .then_some(Command::Membership(MembershipCommand::ExpectPlacement { log_index }));
-        let commands =
-            precondition.into_iter().chain([Command::Accept { job: entry.id, coverage }]);
-        self.control.propose(Command::Batch(commands.collect())).await?;
+        let commands = create_accept_commands(entry.id, coverage, log_index);
+        self.control.propose(Command::Batch(commands)).await?;
         Ok(())
+    }
+
+    async fn request_coverage(
+        &self,
+        entry: &JobEntry,
+        hashes: Vec<Hash>,
+        priority: Priority,
+        is_deferrable: bool,
+    ) -> Result<Coverage, ArchiveError> {
+        let previous_coverage = self.storage.find_coverage(entry.id).map(|(_, coverage)| coverage);
+        let token = self.read_fencing_token(entry.spec.tenant, entry.id);
+        let options = PackingOptions { priority, is_deferrable, job: Some(entry.id) };
+        self.archive.cover_job(CoverJob { token, hashes, previous_coverage, options }).await
     }
 }

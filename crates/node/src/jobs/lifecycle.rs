@@ -1,6 +1,7 @@
 //! A job's coordinator, from its first plan to `Publish` and `Finish`.
 
 use super::Jobs;
+use super::acceptance::Acceptance;
 use super::backoff::FIRST_DELAYED_EPOCH;
 use super::preparation::Authorization;
 use super::report::{ProgressObserver, build_report};
@@ -116,15 +117,13 @@ impl Jobs {
         let graph = driver.progress.graph().clone();
         let partition_failure = driver.wait_for_partition_failure();
         let mut observer = ProgressObserver::new(self, live, &options, start_time);
+        let acceptance = Acceptance::start();
         let running = async {
             let driving = async {
                 self.drive_job(driver, &options, &mut observer).await;
                 if options.requires_acceptance && !driver.progress.ledger().lacks_cost() {
-                    tokio::select! {
-                        biased;
-                        () = self.wait_for_coverage(entry, live) => {}
-                        () = self.storage.wait_for_lost_input(entry.id, &graph) => {}
-                    }
+                    self.wait_for_input_coverage(entry, &mut driver.progress, live, &acceptance)
+                        .await;
                 }
             };
             if live.cancel_requested.run_until_cancelled(driving).await.is_some() {
@@ -149,7 +148,7 @@ impl Jobs {
                     _ => Restart::LostPartition,
                 })
             }
-            () = self.maintain_acceptance(entry, &graph, live) => Ok(()),
+            () = self.maintain_acceptance(entry, &graph, live, &acceptance) => Ok(()),
         }
     }
 
@@ -313,6 +312,14 @@ impl Jobs {
             let state = if is_success { EndState::Succeeded } else { EndState::Failed };
             let totals = live.status.lock().totals;
             let finish = self.create_finish_command(entry, state, totals, &report).await?;
+            let mut ending = live.add_progress(finish.clone());
+            if observer.options.requires_acceptance {
+                let covering = self.cover_outputs(entry, &report, &finish).await;
+                // An output may have been lost since it was stored.
+                let mut commands = covering.inspect_err(|_| progress.reconfirm_outputs())?;
+                commands.push(ending);
+                ending = Command::Batch(commands);
+            }
             let entries = list_new_publications(progress, &report);
             tracing::debug!(job = %entry.id, "publishing");
             let publish = Command::Publish { tenant, last_fault_count, entries };
@@ -322,7 +329,7 @@ impl Jobs {
             let commands = [Command::Settle(settlement), guard.clone(), publish]
                 .into_iter()
                 .chain(self.coordinator.create_sample_command(progress));
-            let commands = commands.chain([guard, live.add_progress(finish.clone())]).collect();
+            let commands = commands.chain([guard, ending]).collect();
             let proposing = self.retention.propose_results(tenant, &report.outputs, commands);
             // The job's end cancels this task, so the base is saved during the commit.
             let saving = async { self.save_base(driver, verified_trees, finish, last_fault_count) };

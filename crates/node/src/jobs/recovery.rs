@@ -47,7 +47,7 @@ impl Jobs {
         }
     }
 
-    /// Replaces a finished job's lost report, and computes its lost outputs again.
+    /// Replaces a finished job's lost report, and restores or recomputes its lost outputs.
     pub(super) async fn recover_report(
         &self,
         entry: &JobEntry,
@@ -64,6 +64,15 @@ impl Jobs {
             }
             Err(error) => return Err(error),
         };
+        if let Some(coverage) = self.storage.find_output_packs(entry) {
+            let roots = iterate_values(&report).map(|(_, hash)| hash).collect();
+            let token = self.storage.read_pack_token(entry);
+            let result = self.archive.restore_lost_objects(coverage, token, roots).await;
+            return result.map(|()| report).map_err(|error| {
+                let job = entry.id;
+                JobError::Unavailable(format!("cannot restore the outputs of job {job}: {error}"))
+            });
+        }
         // The recomputation would wait for inputs on nodes that are down.
         if self.storage.has_three_nodes_down()
             && !matches!(entry.coverage, Some(Coverage::Empty))

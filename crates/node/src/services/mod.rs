@@ -107,7 +107,7 @@ impl Services {
             reporter,
         )?;
         let archive = Archive::start(
-            ArchiveOptions::new(options.clock_origin_ms),
+            ArchiveOptions::new(options.clock_origin_ms, *options.scale()),
             disk.clone(),
             Arc::new(store.clone()),
             replication.clone(),

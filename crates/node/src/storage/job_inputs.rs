@@ -3,34 +3,58 @@
 use super::Storage;
 use crate::logging::LogError;
 use crate::types::list_stored_objects;
+use hashfold_archive::find_output_epoch;
 use hashfold_control::JobEntry;
 use hashfold_model::{Coverage, Graph, Hash, JobId, TenantId};
+use hashfold_replication::FencingToken;
+
+fn find_input_packs(entry: &JobEntry) -> Option<&Coverage> {
+    let packs =
+        entry.coverage.as_ref().filter(|coverage| matches!(coverage, Coverage::Packs { .. }));
+    packs.filter(|coverage| find_output_epoch(coverage).is_none())
+}
 
 impl Storage {
+    /// The coverage of a job that finished before its inputs were packed, until it expires.
+    pub(crate) fn find_output_packs<'a>(&self, entry: &'a JobEntry) -> Option<&'a Coverage> {
+        let coverage = entry.coverage.as_ref().filter(|_| self.has_live_packs(entry));
+        coverage.filter(|coverage| find_output_epoch(coverage).is_some())
+    }
+
     pub(crate) fn find_coverage(&self, job: JobId) -> Option<(TenantId, Coverage)> {
         let entry = self.control.get_job(job).ok()??;
         Some((entry.spec.tenant, entry.coverage?))
     }
 
-    /// Stores `hashes` again from the job's packs or, before its acceptance, from those of other
+    /// Stores `hashes` again from the job's packs or, if its inputs are in none, from those of other
     /// jobs. It ignores hashes that are in none.
     /// Returns whether any may have been restored.
     pub(crate) async fn restore_job_objects(&self, job: JobId, hashes: &[Hash]) -> bool {
         let Ok(Some(entry)) = self.control.get_job(job) else { return false };
-        if !matches!(entry.coverage, Some(Coverage::Packs { .. })) {
-            return self.restore_from_recent_jobs(entry.spec.tenant, hashes).await;
+        if find_input_packs(&entry).is_none() {
+            return self.restore_from_recent_jobs(entry.spec.tenant, hashes).await
+                || self.restore_packed_objects(&entry, hashes).await;
         }
         let kept_hashes = self.omit_version_1_deletions(job, hashes.to_vec()).await;
         self.restore_packed_objects(&entry, &kept_hashes).await;
         !hashes.is_empty()
     }
 
-    /// Restores those of `hashes` that are in the job's packs.
-    pub(super) async fn restore_packed_objects(&self, entry: &JobEntry, hashes: &[Hash]) {
-        let Some(coverage) = &entry.coverage else { return };
-        let token = self.read_fencing_token(entry.spec.tenant, entry.id);
+    /// A job's outputs may have been removed and stored again since its submission.
+    pub(crate) fn read_pack_token(&self, entry: &JobEntry) -> FencingToken {
+        let tenant = entry.spec.tenant;
+        match entry.coverage.as_ref().and_then(find_output_epoch) {
+            Some(epoch) => FencingToken { tenant, epoch },
+            None => self.read_fencing_token(tenant, entry.id),
+        }
+    }
+
+    /// Restores those of `hashes` that are in the job's packs. Returns whether there were any.
+    pub(super) async fn restore_packed_objects(&self, entry: &JobEntry, hashes: &[Hash]) -> bool {
+        let Some(coverage) = &entry.coverage else { return false };
+        let token = self.read_pack_token(entry);
         let result = self.archive.restore_covered_objects(coverage, token, hashes).await;
-        result.log_error("restore from packs");
+        result.log_error("restore from packs").is_some_and(|hashes| !hashes.is_empty())
     }
 
     /// Like [`Self::restore_job_objects`], but only if one of `hashes` is still lost, and then also
@@ -42,19 +66,20 @@ impl Storage {
         graph: &Graph,
         hashes: &[Hash],
     ) -> bool {
-        let Some((tenant, coverage @ Coverage::Packs { .. })) = self.find_coverage(job) else {
+        let Ok(Some(entry)) = self.control.get_job(job) else { return false };
+        let (tenant, Some(coverage)) = (entry.spec.tenant, find_input_packs(&entry)) else {
             return self.restore_job_objects(job, hashes).await;
         };
         let restoring = async {
-            let mut roots = self.archive.list_lost_objects(&coverage, tenant, hashes).await?;
+            let mut roots = self.archive.list_lost_objects(coverage, tenant, hashes).await?;
             if roots.is_empty() {
                 return Ok(());
             }
             tracing::info!(%job, lost_count = roots.len(), "restoring the job's inputs");
             roots.extend(list_stored_objects(graph).map(|(_, hash)| hash));
             let roots = self.omit_version_1_deletions(job, roots).await;
-            let token = self.read_fencing_token(tenant, job);
-            self.archive.restore_lost_objects(&coverage, token, roots).await
+            let token = self.read_pack_token(&entry);
+            self.archive.restore_lost_objects(coverage, token, roots).await
         };
         if let Err(error) = restoring.await {
             tracing::debug!(%job, %error, "not every lost input was restored from packs");

@@ -2,7 +2,7 @@
 
 use super::Storage;
 use crate::types::{JobError, StoredReport};
-use hashfold_control::{JobEntry, Lookup};
+use hashfold_control::{Attachment, JobEntry, Lookup};
 use hashfold_model::{Hash, JobId, Origin, StepRecord, TenantId};
 
 impl Storage {
@@ -40,7 +40,14 @@ impl Storage {
         entry: &JobEntry,
     ) -> Result<StoredReport, JobError> {
         let Some(end) = &entry.end else { return Ok(StoredReport::default()) };
-        let bytes = match self.load_attachment(&end.report).await {
+        let mut result = self.load_attachment(&end.report).await;
+        if let (Err(_), Attachment::Stored(handle)) = (&result, &end.report)
+            && self.find_output_packs(entry).is_some()
+            && self.restore_packed_objects(entry, &[handle.hash]).await
+        {
+            result = self.load_attachment(&end.report).await;
+        }
+        let bytes = match result {
             Err(_) if self.is_attachment_lost(entry.id, &end.report).await => {
                 return Err(JobError::Lost(format!("the report of job {} is lost", entry.id)));
             }

@@ -42,8 +42,8 @@ impl Storage {
             };
             let is_last_page = page.iter().all(has_expired);
             for entry in page.into_iter().filter(|entry| self.has_live_packs(entry)) {
+                let token = self.read_pack_token(&entry);
                 let Some(coverage) = entry.coverage else { continue };
-                let token = self.read_fencing_token(tenant, entry.id);
                 sources.push(PackSource { coverage, token, job: Some(entry.id) });
             }
             if is_last_page {

@@ -1,6 +1,7 @@
 //! Whole nodes with the real sandbox, on the simulated network and disk.
 
 mod absence;
+mod acceptance;
 mod billing;
 mod check_placement;
 mod compilation;
