@@ -337,6 +337,11 @@ class Client:
     def get_job(self, id: str) -> Job:
         return Job(self, id)
 
+    def list_slow_nodes(self) -> dict[int, list[str]]:
+        """Maps each node that is much slower than its peers to "cpu", "disk" or "link"."""
+        status = json.loads(self._connection.get_cluster_status())
+        return {int(index): resources for index, resources in status["slow_nodes"].items()}
+
     def lookup_results(self, computations: Iterable[str]) -> list[Result | None]:
         """Finds earlier results, with `None` for the unknown and the unconfirmed. Runs nothing."""
         answers = json.loads(self._connection.lookup_results(list(computations)))

@@ -167,6 +167,11 @@ pub enum Command {
     RecordBypassedHolders(Vec<NodeIndex>),
     /// Closes open changes of the members in the ranges in which they are repaired.
     ConfirmRepairs(Vec<crate::ConfirmedRepair>),
+    /// A node proposes this for itself. Empty `resources` mean that it has recovered.
+    SetSlowResources {
+        node: NodeIndex,
+        resources: std::collections::BTreeSet<hashfold_model::SlowResource>,
+    },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

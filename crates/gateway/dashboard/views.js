@@ -18,12 +18,13 @@ function sumValues(rows, key) {
 }
 
 /** Returns the node's state and its severity. */
-function classifyNode(member, health, hasReports) {
+function classifyNode(member, health, hasReports, slowResources) {
   if (!member.is_up) return ["down", "bad"];
   if (member.is_suspect) return ["suspect", "bad"];
   if (hasReports && !health) return ["not answering", "warning"];
   if (health && !health.is_ready) return ["not ready", "warning"];
   if (health?.missing_object_count || health?.lost_segment_count) return ["data missing", "bad"];
+  if (slowResources) return [`slow ${slowResources.join(", ")}`, "warning"];
   if (health && !health.is_healthy) return ["repairing", "warning"];
   return member.role === "voter" ? ["up", "good"] : [member.role, "warning"];
 }
@@ -49,7 +50,7 @@ export function renderNodes(cluster, reports, isStale = false) {
     const health = reportsByNode.get(member.index);
     const [state, severity] = isStale
       ? ["unknown", "note"]
-      : classifyNode(member, health, reports !== null);
+      : classifyNode(member, health, reports !== null, cluster.slow_nodes?.[member.index]);
     return { ...member, ...health, state, severity };
   });
   const upNodes = nodes.filter((node) => node.is_up && node.state !== "not answering");

@@ -87,6 +87,7 @@ fn register_control_metrics(registry: &mut Registry, node: &Node) {
     let members = view.members();
     let up_count = members.iter().filter(|member| member.is_up).count();
     let suspect_count = members.iter().filter(|member| member.is_suspect).count();
+    let slow_count = control.get_slow_nodes().0.len();
     let fault_count = control.subscribe_faults().borrow().entries().len();
     let jobs = control.list_unfinished_jobs();
     let pending_count = jobs.iter().filter(|job| job.coverage.is_none()).count();
@@ -101,6 +102,7 @@ fn register_control_metrics(registry: &mut Registry, node: &Node) {
             ("cluster_nodes", "The cluster's members", members.len() as u64),
             ("cluster_nodes_up", "Members that are not marked down", up_count as u64),
             ("cluster_nodes_suspect", "Members that contradicted two others", suspect_count as u64),
+            ("cluster_nodes_slow", "Members that are much slower than others", slow_count as u64),
             ("cluster_determinism_faults", "Faulted steps", fault_count as u64),
             ("cluster_unfinished_jobs", "Pending and running jobs", jobs.len() as u64),
             ("cluster_pending_jobs", "Jobs that are not yet accepted", pending_count as u64),

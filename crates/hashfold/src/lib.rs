@@ -13,6 +13,7 @@ mod founding_permit;
 mod graph_source;
 mod node_command;
 mod output;
+mod processor;
 mod progress;
 mod replay_command;
 

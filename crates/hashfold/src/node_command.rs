@@ -237,6 +237,7 @@ fn create_node_options(
         measure_memory_bytes: memory::measure_anonymous_bytes,
         release_freed_memory: crate::allocator::release_freed_memory,
         initialize_execution_thread: lower_thread_priority,
+        processor: Arc::new(crate::processor::RealProcessor),
         execution_timeout: configuration.execution_timeout.unwrap_or(defaults.execution_timeout),
         check_rate: configuration.check_rate.unwrap_or(defaults.check_rate),
         clock_origin_ms: UNIX_EPOCH.elapsed()?.as_millis() as u64,

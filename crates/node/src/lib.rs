@@ -17,6 +17,7 @@ mod jobs;
 mod logging;
 mod maintenance;
 mod options;
+mod processor;
 mod retention;
 mod reviewer;
 mod rpc;
@@ -31,6 +32,7 @@ pub use hashfold_scheduler::PlacementPolicy;
 pub use jobs::{Jobs, extract_ancestry};
 pub use maintenance::{HealthReport, HealthSurvey, Maintenance};
 pub use options::NodeOptions;
+pub use processor::{Processor, SimulatedProcessor, ThreadClock};
 pub use retention::{DeletionStatus, Retention, Uploader};
 pub use services::{Services, StartError};
 pub use storage::{AbsenceProof, ObjectStatus, Storage};
@@ -100,8 +102,10 @@ impl Node {
             jobs,
         });
         node.register(|node, _, request| node.handle_health_request(request));
+        node.register(|node, _, rpc::GetSpeed| node.services.clone().report_speed());
         node.tasks.spawn(node.clone().probe_disks());
         node.tasks.spawn(node.services.clone().monitor_connectivity());
+        node.tasks.spawn(node.services.clone().monitor_speed());
         Ok(node)
     }
 

@@ -1,10 +1,11 @@
 //! A node's configuration.
 
+use crate::processor::{Processor, SimulatedProcessor};
 use hashfold_control::ControlOptions;
 use hashfold_model::ScaleOptions;
 use hashfold_replication::ReplicationOptions;
 use hashfold_scheduler::PlacementPolicy;
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 #[derive(Clone, Debug)]
 pub struct NodeOptions {
@@ -28,6 +29,7 @@ pub struct NodeOptions {
     pub release_freed_memory: fn(),
     /// Called by each execution thread as it starts.
     pub initialize_execution_thread: fn(),
+    pub processor: Arc<dyn Processor>,
     /// The wall time after which a step's first execution is aborted and retried, at the default
     /// fuel limit. Each retry gets longer, so no value can fail a job.
     pub execution_timeout: Duration,
@@ -67,6 +69,7 @@ impl NodeOptions {
             measure_memory_bytes: || None,
             release_freed_memory: || {},
             initialize_execution_thread: || {},
+            processor: Arc::new(SimulatedProcessor::default()),
             execution_timeout: Duration::from_secs(3600),
             relocation_threshold_bytes: 1 << 20,
             check_rate: 0.01,

@@ -299,3 +299,15 @@ pub struct ClaimResampledThunks {
     pub thunks: Vec<Hash>,
 }
 define_rpc!(ClaimResampledThunks, 448, Vec<bool>);
+
+#[derive(Serialize, Deserialize)]
+pub struct GetSpeed;
+define_rpc!(GetSpeed, 439, Speed);
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Speed {
+    pub fuel_per_second: u64,
+    /// The time of a disk read beyond what the disk's load explains.
+    pub read_delay: Duration,
+    pub sync_delay: Duration,
+}

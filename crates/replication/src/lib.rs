@@ -23,6 +23,7 @@ pub use objects::{FencingToken, Grant, GrantState, UNKNOWN_PIN};
 pub use placement::{PREVIOUS_VIEW_RETENTION, is_development_cluster};
 pub use quorum::split_by_size;
 pub use repair::RepairTracker;
+pub use slow_nodes::SpeedMonitor;
 pub use transfer::TransferMeter;
 pub use types::{
     Effort, ExpectedBlob, FaultReporter, GrantedObject, Health, LocateError, Missing, PersistError,

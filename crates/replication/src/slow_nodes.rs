@@ -5,7 +5,7 @@
 
 use crate::records::TableId;
 use crate::state::{State, log_storage_error};
-use hashfold_model::{Hash, Map, NodeIndex};
+use hashfold_model::{Hash, Map, NodeIndex, NodeList};
 use hashfold_transport::{Lane, Rpc};
 use serde::{Deserialize, Serialize};
 use std::{sync::Arc, time::Duration};
@@ -18,6 +18,14 @@ const LATENCY_LIFETIME: Duration = Duration::from_secs(5);
 /// An avoided node is used again once it syncs a probe within this time, or the usual latency.
 const MAX_PROBE_LATENCY: Duration = Duration::from_millis(250);
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Connects replication with the cluster's list of outliers.
+pub trait SpeedMonitor: std::fmt::Debug + Send + Sync {
+    /// The nodes with a slow disk or link. Reads and writes use them only if no other node will do.
+    fn list_slow_nodes(&self) -> NodeList;
+    /// Reports a change of this node's own link.
+    fn set_link_slow(&self, is_slow: bool);
+}
 
 /// What all writes of this node have observed.
 #[derive(Default)]
@@ -65,7 +73,19 @@ async fn handle_probe(state: Arc<State>, _sender: NodeIndex, _request: ProbeDisk
     log_storage_error(table.sync().await)
 }
 
+impl crate::Replication {
+    /// Makes the local disk commit a write that changes nothing.
+    pub async fn probe_local_disk(&self) {
+        handle_probe(self.state.clone(), self.state.local_index, ProbeDisk).await;
+    }
+}
+
 impl State {
+    pub fn list_slow_nodes(&self) -> NodeList {
+        let monitor = self.options.speed_monitor.as_ref();
+        monitor.map(|monitor| monitor.list_slow_nodes()).unwrap_or_default()
+    }
+
     /// Makes writes and reads pass over `node` until it is prompt again.
     pub fn avoid_slow_node(self: &Arc<Self>, node: NodeIndex) {
         let is_avoided = self.is_avoided(node);

@@ -94,8 +94,12 @@ impl State {
     }
 
     pub fn create_router(&self) -> Router {
+        let slow_nodes = self.list_slow_nodes();
         let mut history = self.placement_history.lock();
-        history.create_router(&self.get_view(), self.transport.clone(), || !self.is_empty())
+        let mut router =
+            history.create_router(&self.get_view(), self.transport.clone(), || !self.is_empty());
+        slow_nodes.into_iter().for_each(|node| router.avoid_node(node));
+        router
     }
 
     pub fn avoid_node(&self, node: NodeIndex) {

@@ -26,6 +26,8 @@ pub struct ReplicationOptions {
     pub tombstones: Option<Arc<dyn Tombstones>>,
     /// `None` is safe only if the node is never removed.
     pub drain_mark: Option<Arc<dyn DrainMark>>,
+    /// With `None`, no node is an outlier.
+    pub speed_monitor: Option<Arc<dyn crate::SpeedMonitor>>,
 }
 
 impl ReplicationOptions {
@@ -39,6 +41,7 @@ impl ReplicationOptions {
             read_barrier: None,
             tombstones: None,
             drain_mark: None,
+            speed_monitor: None,
         }
     }
 }

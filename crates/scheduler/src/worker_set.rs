@@ -2,7 +2,7 @@
 
 use crate::placement::{Candidate, Readiness};
 use crate::{Refusal, WorkerCapacity};
-use hashfold_model::{NodeIndex, NodeList, Resources};
+use hashfold_model::{NodeIndex, NodeList, Resources, SlowNodes};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 /// How long a worker that failed a call receives no steps.
@@ -14,6 +14,7 @@ pub(crate) struct WorkerSet {
     workers: Vec<WorkerCapacity>,
     /// The members that will execute once they return.
     absent_nodes: NodeList,
+    slow_nodes: SlowNodes,
     capacities: Arc<BTreeMap<NodeIndex, Resources>>,
     /// Workers that failed, with the time from which they may be used again.
     quarantine: BTreeMap<NodeIndex, Duration>,
@@ -33,6 +34,17 @@ impl WorkerSet {
     /// Returns whether `workers` changed.
     pub fn set_workers(&mut self, workers: Vec<WorkerCapacity>) -> bool {
         std::mem::replace(&mut self.workers, workers) != self.workers
+    }
+
+    /// Returns the nodes that count as slow, which are none unless another worker remains.
+    pub fn set_slow_nodes(&mut self, slow_nodes: SlowNodes) -> &SlowNodes {
+        let has_other_worker = self.iterate_nodes().any(|node| !slow_nodes.contains(node));
+        self.slow_nodes = if has_other_worker { slow_nodes } else { SlowNodes::default() };
+        &self.slow_nodes
+    }
+
+    pub fn slow_nodes(&self) -> &SlowNodes {
+        &self.slow_nodes
     }
 
     pub fn set_members(
@@ -80,9 +92,15 @@ impl WorkerSet {
         }
     }
 
+    /// Omits the slow workers, unless no other is ready.
     pub fn list_ready_workers(&self, now: Duration) -> Vec<WorkerCapacity> {
         let is_ready = |w: &&WorkerCapacity| self.get_readiness(w.node, now) == Readiness::Ready;
-        self.workers.iter().filter(is_ready).copied().collect()
+        let mut workers = Vec::from_iter(self.workers.iter().filter(is_ready).copied());
+        let is_prompt = |worker: &WorkerCapacity| !self.slow_nodes.contains(worker.node);
+        if workers.iter().any(is_prompt) {
+            workers.retain(is_prompt);
+        }
+        workers
     }
 
     pub fn list_candidates(&self, now: Duration) -> Vec<Candidate> {

@@ -9,7 +9,7 @@ use hashfold_control::{
     Bootstrap, ControlError, ControlOptions, MemoryPermit, NodeDescriptor, Tuning, hash_token,
 };
 use hashfold_model::{JobId, NodeIndex, ScaleOptions};
-use hashfold_node::{Node, NodeOptions};
+use hashfold_node::{Node, NodeOptions, SimulatedProcessor};
 use hashfold_oracle::Bill;
 use hashfold_store::SimulatedDisk;
 use hashfold_transport::Tasks;
@@ -68,6 +68,7 @@ pub struct Cluster {
 
 struct Machine {
     disk: SimulatedDisk,
+    processor: Arc<SimulatedProcessor>,
     process: Option<Node>,
 }
 
@@ -188,11 +189,17 @@ impl Cluster {
         self.machines.lock()[&index].disk.clone()
     }
 
+    pub fn get_processor(&self, index: NodeIndex) -> Arc<SimulatedProcessor> {
+        self.machines.lock()[&index].processor.clone()
+    }
+
     pub fn add_machine(&self, index: NodeIndex) {
         let disk = SimulatedDisk::new(self.random.lock().draw_seed());
         disk.set_ignores_syncs(self.settings.ignores_syncs);
         disk.set_sync_latency(self.random.lock().draw_duration(4));
-        self.machines.lock().insert(index, Machine { disk, process: None });
+        self.machines
+            .lock()
+            .insert(index, Machine { disk, processor: Arc::default(), process: None });
     }
 
     /// A new or wiped node can join only through another member, so an operator who removes nearly
@@ -241,6 +248,7 @@ impl Cluster {
             // Shorter than many pauses and partitions, so that sweeps race with unfinished writes.
             sweep_interval: Duration::from_millis(random.choose_value([300, 2000, 10_000])),
             min_base_step_count: 0,
+            processor: self.get_processor(index),
             clock_origin_ms: CLOCK_ORIGIN_MS
                 + elapsed_ms
                 + random.draw_magnitude(8) * CLOCK_SKEW_UNIT_MS,

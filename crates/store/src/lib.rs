@@ -13,8 +13,8 @@ mod objects;
 mod table;
 
 pub use disk::{
-    Disk, DiskFile, DiskSnapshot, DiskSpace, RealDisk, SimulatedDisk, compute_reserve_bytes,
-    is_metadata_error, remove_files,
+    Delays, Disk, DiskFile, DiskSnapshot, DiskSpace, MIN_SLOW_DISK_DELAY, MeteredDisk, RealDisk,
+    SimulatedDisk, compute_reserve_bytes, is_metadata_error, remove_files,
 };
 pub use error::{Error, Result};
 pub use log::{Log, LogRecovery};

@@ -64,9 +64,16 @@ struct State {
     stalled_links: Set<(NodeIndex, NodeIndex)>,
     /// For each crashed node, the clients that its reset did not reach.
     uninformed_clients: Map<NodeIndex, Vec<Address>>,
+    limited_links: Map<NodeIndex, LimitedLink>,
     next_process_id: u64,
     event_count: u64,
     trace_digest: u64,
+}
+
+struct LimitedLink {
+    bytes_per_second: u32,
+    /// When the queued bulk packets will have been sent, and when received.
+    idle_times: [Instant; 2],
 }
 
 struct Process {
@@ -107,6 +114,7 @@ impl SimulatedNetwork {
             blocked_methods: Set::default(),
             stalled_links: Set::default(),
             uninformed_clients: Map::default(),
+            limited_links: Map::default(),
             next_process_id: 0,
             event_count: 0,
             trace_digest: 0,
@@ -172,13 +180,20 @@ impl SimulatedNetwork {
         self.state.lock().isolated_nodes.remove(&node);
     }
 
-    /// Ends every partition and isolation. The conditions stay.
+    /// Limits each direction of the link of `node`, until `heal`. Only bulk packets wait for others.
+    pub fn limit_link(&self, node: NodeIndex, bytes_per_second: u32) {
+        let link = LimitedLink { bytes_per_second, idle_times: [Instant::now(); 2] };
+        self.state.lock().limited_links.insert(node, link);
+    }
+
+    /// Ends every partition, isolation and limit. The conditions stay.
     pub fn heal(&self) {
         let mut state = self.state.lock();
         state.blocked_links.clear();
         state.isolated_nodes.clear();
         state.blocked_methods.clear();
         state.stalled_links.clear();
+        state.limited_links.clear();
     }
 
     /// The running nodes that `node` has connected to, or that have connected to it.
@@ -245,9 +260,29 @@ impl State {
         let is_duplicated = self.random.random_bool(conditions.duplication_probability);
         for event in std::iter::repeat_n(event, 1 + usize::from(is_duplicated)) {
             let delay = self.random.random_range(conditions.min_delay..=conditions.max_delay);
+            let delay = delay + self.occupy_links([from.node, to.node], &event);
             self.schedule_event(from, to, event, delay);
         }
         true
+    }
+
+    /// Returns the time that `event` takes on the limited links of its sender and its receiver.
+    fn occupy_links(&mut self, nodes: [NodeIndex; 2], event: &Event) -> Duration {
+        let (mut time, now) = (Instant::now(), Instant::now());
+        for (direction, node) in nodes.iter().enumerate() {
+            if let (Event::Packet(lane, packet), Some(link)) =
+                (event, self.limited_links.get_mut(node))
+            {
+                let duration =
+                    Duration::from_secs(packet.body.len() as u64) / link.bytes_per_second;
+                time += duration;
+                if *lane == Lane::Bulk {
+                    time = time.max(link.idle_times[direction] + duration);
+                    link.idle_times[direction] = time;
+                }
+            }
+        }
+        time.saturating_duration_since(now)
     }
 
     fn notify_caller_of_loss(&mut self, from: Address, to: Address, event: &Event) {

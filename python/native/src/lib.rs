@@ -231,6 +231,10 @@ impl Connection {
             .map(encode_json)
     }
 
+    fn get_cluster_status(&self, python: Python<'_>) -> PyResult<String> {
+        self.run_request(python, None, async |client| client.get_cluster_status().await).map(encode_json)
+    }
+
     fn cancel_job(&self, python: Python<'_>, job: &str) -> PyResult<String> {
         let job = parse_identifier(job)?;
         self.run_request(python, None, async |client| client.cancel_job(job).await).map(encode_json)

@@ -18,6 +18,10 @@ pub struct ClusterStatus {
     #[serde(default)]
     #[schema(value_type = Vec<u32>)]
     pub removed_nodes: Vec<NodeIndex>,
+    /// The nodes that are much slower than their peers, each with `cpu`, `disk` or `link`.
+    #[serde(default)]
+    #[schema(value_type = BTreeMap<u32, Vec<String>>)]
+    pub slow_nodes: hashfold_model::SlowNodes,
     /// The answering node's counters. Empty unless the token is of the cluster's first tenant.
     pub health: BTreeMap<String, u64>,
     /// The same for each node that was asked and has answered. The others' health is unknown.

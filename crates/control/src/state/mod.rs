@@ -20,6 +20,7 @@ mod refunds;
 mod restore;
 pub mod retention;
 mod reviews;
+mod slow_nodes;
 mod stability;
 mod statements;
 mod tenants;
@@ -80,6 +81,7 @@ pub struct State {
     /// after its current machine joined. Entries before format 5 add no index.
     pub machine_suspect_counts: Arc<BTreeMap<NodeIndex, u32>>,
     pub capacities: Arc<BTreeMap<NodeIndex, Resources>>,
+    pub slow_nodes: Arc<hashfold_model::SlowNodes>,
     /// The sum of the refunds in entries of format 6 or later.
     pub refunded_price: u64,
     /// The holders that may lack a claim. One that is marked down leaves, since it is then repaired.
@@ -317,6 +319,9 @@ impl<R: Records> Transaction<'_, R> {
             }
             Command::AdvertiseCapacity { node, capacity } => {
                 self.state.set_capacity(node, capacity)
+            }
+            Command::SetSlowResources { node, resources } => {
+                self.state.set_slow_resources(node, resources)
             }
             Command::Membership(command) => self.state.apply_membership_command(command)?,
             Command::BeginDeletion { tenant, job_count, items } => {

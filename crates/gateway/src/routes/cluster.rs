@@ -90,6 +90,7 @@ async fn get_cluster_status(
         leader: node.control().get_status().leader,
         members: node.control().subscribe_view().borrow().members().to_vec(),
         removed_nodes: node.control().list_removed_members(),
+        slow_nodes: node.control().get_slow_nodes(),
         health: Default::default(),
         reports: Vec::new(),
     };

@@ -10,9 +10,9 @@ use bytesize::ByteSize;
 use futures::{StreamExt, stream};
 use hashfold_client::api::ClusterStatus;
 use hashfold_client::{Client, ClientOptions, ClusterDirectory};
-use hashfold_model::{Hash, MIN_PRODUCTION_NODE_COUNT, MemberRole, NodeIndex};
+use hashfold_model::{Hash, MIN_PRODUCTION_NODE_COUNT, MemberRole, NodeIndex, SlowResource};
 use serde::Serialize;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -41,6 +41,8 @@ struct NodeRecord {
     role: Option<MemberRole>,
     is_leader: bool,
     is_suspect: bool,
+    /// Those in which the node is much slower than its peers.
+    slow_resources: BTreeSet<SlowResource>,
     /// The node is an active voter, and has reported that no data awaits repair or is missing.
     is_healthy: bool,
     free_bytes: Option<u64>,
@@ -55,6 +57,7 @@ impl NodeRecord {
         let member = status.members.iter().find(|member| member.index == self.index);
         self.role = member.map(|member| member.role);
         self.is_suspect = member.is_some_and(|member| member.is_suspect);
+        self.slow_resources = status.slow_nodes.0.get(&self.index).cloned().unwrap_or_default();
         self.is_leader = status.leader == Some(self.index);
         let Some(report) = status.reports.iter().find(|report| report.node == self.index) else {
             return;
@@ -84,7 +87,9 @@ impl NodeRecord {
             .iter()
             .filter(|(name, count)| **count > 0 && !USAGE_COUNTERS.contains(&name.as_str()));
         let counters = counters.map(|(name, count)| format!("{name} {count}"));
-        let notes: Vec<_> = notes.into_iter().flatten().chain(counters).collect();
+        let slow_notes =
+            self.slow_resources.iter().map(|resource| format!("slow {resource:?}").to_lowercase());
+        let notes: Vec<_> = notes.into_iter().flatten().chain(slow_notes).chain(counters).collect();
         format!("node {index:<4} {state:<11} {endpoint}  {}", notes.join(", ")).trim_end().into()
     }
 }

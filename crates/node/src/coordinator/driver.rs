@@ -413,6 +413,7 @@ impl RunDriver {
         let members = view.members().iter().filter(|m| m.is_executor()).map(|m| m.index);
         let members = members.filter(|node| !(has_substitute && *node == local_node));
         self.progress.set_members(members, capacities);
+        self.progress.set_slow_nodes(self.coordinator.control.get_slow_nodes());
         if is_changed {
             self.progress
                 .discard_unreachable_objects(|node| self.coordinator.is_reachable(&view, node));

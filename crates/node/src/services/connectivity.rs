@@ -69,7 +69,7 @@ impl Services {
 
     /// Members that are up, spread over the indexes, and then others if those are few. In a large
     /// cluster they are neighbors in the grid, to which this node has connections anyway.
-    fn sample_peers(&self, view: &ClusterView) -> Vec<NodeIndex> {
+    pub(super) fn sample_peers(&self, view: &ClusterView) -> Vec<NodeIndex> {
         let mut peers = self.transport.list_grid_neighbors();
         peers.retain(|node| view.is_up(*node));
         if peers.len() < MAX_SAMPLE_SIZE {

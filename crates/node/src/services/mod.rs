@@ -7,6 +7,7 @@ mod holds;
 mod logged_state;
 mod parts;
 mod records;
+mod speed;
 
 pub(crate) use await_memory::AwaitReservation;
 pub(crate) use graph_memory::{
@@ -25,7 +26,7 @@ use hashfold_model::{ClusterView, Engine, JobId, NodeIndex, TenantId};
 use hashfold_replication::{
     FaultReporter, FencingToken, ReadBarrier, Replication, ReplicationOptions,
 };
-use hashfold_store::{Disk, ObjectStore, ObjectStoreOptions};
+use hashfold_store::{Disk, MeteredDisk, ObjectStore, ObjectStoreOptions};
 use hashfold_transport::{Tasks, Transport, watch};
 use logged_state::{LoggedDrainMark, LoggedTombstones};
 use std::sync::Arc;
@@ -58,6 +59,7 @@ pub struct ServiceParts {
     pub(crate) engine: Arc<dyn Engine>,
     pub(crate) view: watch::Receiver<Arc<ClusterView>>,
     pub(crate) loans: Loans,
+    pub(crate) speed: Arc<speed::SpeedSensors>,
     graph_memory: graph_memory::GraphMemory,
     await_memory: await_memory::AwaitMemory,
     next_serial: AtomicU64,
@@ -79,6 +81,8 @@ impl Services {
             disk_cache_bytes: options.disk_cache_bytes,
             ..ObjectStoreOptions::default()
         };
+        let check_signal = Arc::new(tokio::sync::Notify::new());
+        let disk = Arc::new(MeteredDisk::new(disk, check_signal.clone()));
         let store = ObjectStore::open(disk.clone(), store_options, &tasks)?;
         let control =
             Control::start(options.control.clone(), disk.clone(), transport.clone(), tasks.clone())
@@ -92,11 +96,13 @@ impl Services {
         let tombstones = Some(Arc::new(LoggedTombstones(control.clone())) as _);
         let index = transport.get_local_index();
         let drain_mark = Some(Arc::new(LoggedDrainMark { control: control.clone(), index }) as _);
+        let speed = Arc::new(speed::SpeedSensors::new(control.clone(), disk.clone(), check_signal));
         let replication = Replication::start(
             ReplicationOptions {
                 read_barrier,
                 tombstones,
                 drain_mark,
+                speed_monitor: Some(speed.clone()),
                 ..options.replication.clone()
             },
             disk.clone(),
@@ -132,6 +138,7 @@ impl Services {
             engine,
             view,
             loans,
+            speed,
         }))
     }
 

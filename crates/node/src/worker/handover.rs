@@ -61,12 +61,13 @@ impl Worker {
         self.transport.multicast(&nodes, Advertise { wait });
     }
 
-    /// A suspect or cut-off node, or one with a full disk, gets no steps from coordinators either.
+    /// A suspect, slow or cut-off node, or one with a full disk, gets no steps from coordinators either.
     pub(super) fn can_take_steps(&self) -> bool {
         let view = self.view.borrow();
         view.find_member(self.index).is_some_and(|member| member.can_execute())
             && !self.store.is_cache_failing()
             && !self.control.is_cut_off()
+            && !self.control.get_slow_nodes().contains(self.index)
     }
 
     pub(super) async fn request_steps(self, (from, request): (NodeIndex, StepRequest)) {

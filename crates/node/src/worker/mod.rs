@@ -55,6 +55,8 @@ use tokio::sync::{Notify, mpsc};
 use tokio::time::{Instant, timeout_at};
 
 const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
+/// About two seconds of executing, so that a short job causes no measurement.
+const BUSY_TICKS_PER_SPEED_CHECK: u32 = 200;
 
 pub(crate) struct WorkerData;
 
@@ -93,6 +95,8 @@ struct State {
     wakes_recorder: bool,
     /// When the task that polls the queue as time passes wakes next.
     next_poll_time: Option<Instant>,
+    /// The times that this task has found a running step since the last check of the node's speed.
+    busy_tick_count: u32,
     /// Checks have their own entry, so that they count toward no limit of the job.
     jobs: Map<(JobId, bool), Weak<WorkerJob>>,
     occupancy: Option<capacity::OccupancyCache>,
@@ -189,6 +193,7 @@ impl Worker {
                 may_batch_grow: true,
                 wakes_recorder: false,
                 next_poll_time: None,
+                busy_tick_count: 0,
                 jobs: Map::default(),
                 occupancy: None,
                 slot_count: options.slot_count,
@@ -235,19 +240,26 @@ impl State {
         let intervals = [tenant_interval, queue_interval, stall_interval].into_iter().flatten();
         Some(intervals.min()?.max(TIMER_RESOLUTION))
     }
-
-    fn handle_timer(&mut self) {
-        self.executions.interrupt_due_executions();
-        let lateness = self.next_poll_time.take().map(|time| time.elapsed());
-        if let Some(lateness) = lateness.filter(|lateness| *lateness >= STALL_CHECK_INTERVAL) {
-            for (ticket, elapsed) in self.executions.add_stall(lateness) {
-                self.queue.offer_copy(ticket, elapsed);
-            }
-        }
-    }
 }
 
 impl Worker {
+    fn handle_timer(&self) {
+        let is_outlier = self.control.get_slow_nodes().contains(self.index);
+        self.update_worker(|state| {
+            state.executions.interrupt_due_executions();
+            let lateness =
+                state.next_poll_time.take().map_or(Duration::ZERO, |time| time.elapsed());
+            for (ticket, elapsed) in state.executions.find_stragglers(lateness, is_outlier) {
+                state.queue.offer_copy(ticket, elapsed);
+            }
+            state.busy_tick_count += u32::from(state.executions.iter().len() > 0);
+            if state.busy_tick_count == BUSY_TICKS_PER_SPEED_CHECK {
+                state.busy_tick_count = 0;
+                self.speed.request_check();
+            }
+        });
+    }
+
     pub fn get_worker_load(&self) -> WorkerLoad {
         let state = self.state.lock();
         WorkerLoad {
@@ -333,6 +345,7 @@ impl Worker {
             self.advertise_steps(advertisement);
         }
         self.start_fetches(effects.fetches);
+        effects.added_sources.into_iter().for_each(|value| self.replication.add_sources(value));
         if !effects.lookups.is_empty() {
             self.tasks.spawn(self.clone().look_up_steps(effects.lookups));
         }
@@ -352,7 +365,7 @@ impl Worker {
             let next_time = self.state.lock().next_poll_time;
             let change = self.timer_needed.notified();
             match next_time {
-                Some(time) if time <= Instant::now() => self.update_worker(State::handle_timer),
+                Some(time) if time <= Instant::now() => self.handle_timer(),
                 Some(time) => drop(timeout_at(time, change).await),
                 None => change.await,
             }

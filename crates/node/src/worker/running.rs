@@ -74,7 +74,7 @@ pub(super) struct RunningExecution {
     /// The time for which it has waited for data or thunks, apart from a current wait of any kind.
     blocked_time: Duration,
     blocked_since: Option<Instant>,
-    stalls: Stalls,
+    pub stalls: Stalls,
     timeout: Duration,
     pub phase: Phase,
     pub reserved_bytes: u64,
@@ -281,14 +281,24 @@ impl RunningExecutions {
         }
     }
 
-    /// Notes that the node did not run for `lateness`. Returns the stragglers, with their times so far.
-    pub fn add_stall(&mut self, lateness: Duration) -> Vec<(Ticket, Duration)> {
-        let running = self.entries.iter_mut().filter(|entry| entry.phase == Phase::Running);
+    /// Returns the stragglers, with their times so far. `lateness` is that of the node's timer.
+    pub fn find_stragglers(
+        &mut self,
+        lateness: Duration,
+        is_outlier: bool,
+    ) -> Vec<(Ticket, Duration)> {
         let find_straggler = |entry: &mut RunningExecution| {
+            if entry.await_cancellation.is_some()
+                || matches!(entry.phase, Phase::AwaitingMemory { .. })
+            {
+                entry.stalls.skip_interval();
+                return None;
+            }
+            entry.stalls.measure_stall(lateness);
             let elapsed = entry.start_time.elapsed();
-            entry.stalls.add_stall(lateness, elapsed).then_some((entry.ticket, elapsed))
+            entry.stalls.is_straggler(elapsed, is_outlier).then_some((entry.ticket, elapsed))
         };
-        running.filter_map(find_straggler).collect()
+        self.entries.iter_mut().filter_map(find_straggler).collect()
     }
 
     pub fn take_cancellations(&mut self) -> Vec<u64> {

@@ -19,8 +19,6 @@ const MAX_POLLING_CREDIT: i32 = 64;
 /// Together they take about 50 µs.
 const LOCK_ATTEMPT_COUNT: u32 = 256;
 const PAUSES_PER_LOCK_ATTEMPT: u32 = 8;
-/// Virtual time that one unit of fuel takes in the simulation.
-const SIMULATED_NANOSECONDS_PER_FUEL: u64 = 1;
 
 /// Ends the threads when the node's tasks are dropped.
 struct CloseGuard(Worker);
@@ -115,12 +113,14 @@ impl Worker {
     /// the graph wakes no other thread of this node.
     fn run_execution_thread(self) {
         (self.options.initialize_execution_thread)();
+        let clock = self.options.processor.create_thread_clock();
         let mut state = self.state.lock();
         let mut has_polled = false;
         while !state.is_closed {
             let next = self.take_slot(&mut state);
             let effects = self.poll_worker(&mut state);
             if let Some((mut task, group)) = next {
+                state.executions.get_mut(group).stalls.clock = clock.clone();
                 drop(state);
                 self.perform_effects(effects);
                 let attempt = self.execute_task(&mut task, group);
@@ -182,7 +182,9 @@ impl Worker {
             let (start_time, timeout) = (Instant::now(), self.compute_timeout(&task));
             let mut attempt = self.execute_task(&mut task, group);
             let fuel = attempt.continuation.usage.fuel;
-            let duration = Duration::from_nanos(fuel * SIMULATED_NANOSECONDS_PER_FUEL);
+            let fuel_per_second = self.options.processor.measure_fuel_per_second();
+            let duration =
+                Duration::from_secs(fuel) / fuel_per_second.try_into().unwrap_or(u32::MAX);
             let wait_for_interruption = async {
                 while !self.state.lock().executions.get(group).is_interrupted() {
                     self.simulated_interruption.notified().await;

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 const LAYERS: &[&[&str]] = &[
-    &["logging", "options"],
+    &["logging", "options", "processor"],
     &["types"],
     &["rpc"],
     &["component", "services"],

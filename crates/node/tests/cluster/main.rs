@@ -37,6 +37,7 @@ mod reruns;
 mod restoration;
 mod rollbacks;
 mod sampled_checks;
+mod slow_nodes;
 mod static_graphs;
 mod suspension;
 mod sweep;

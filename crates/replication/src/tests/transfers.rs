@@ -216,3 +216,34 @@ async fn a_reader_bypasses_a_slow_forwarder() {
     assert!(cluster.get_replication(SLOW).get_health().sent_bytes < 30 << 20);
     cluster.assert_fetchable(4, &blob).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_late_read_turns_to_another_holder_and_returns_if_that_lacks_the_object() {
+    // Each holder is the slow one once, so one of the two is the reader's first choice.
+    for (slow_node, other_node) in [(1, 2), (2, 1)] {
+        for (size_bytes, is_range) in [(500_000, false), (2 << 20, false), (2 << 20, true)] {
+            for has_other_copy in [true, false] {
+                let (cluster, blob) = (TestCluster::start(5), create_blob(1, size_bytes));
+                cluster.get_node(slow_node).store.insert_cached(blob.clone());
+                if has_other_copy {
+                    cluster.get_node(other_node).store.insert_cached(blob.clone());
+                }
+                let slow_time = Duration::from_secs(10);
+                cluster.network.limit_link(slow_node, size_bytes as u32 / 10);
+                let (location, meter) = (create_location(&blob, &[1, 2]), TransferMeter::default());
+                let (reader, start_time) = (cluster.get_replication(0), Instant::now());
+                if is_range {
+                    let bytes = reader.read_range(&location, 0, u64::MAX, &meter).await;
+                    assert!(bytes.unwrap() == blob.bytes());
+                } else {
+                    assert_eq!(reader.fetch_objects(vec![location], &meter).await, [Ok(())]);
+                }
+                assert_eq!(
+                    start_time.elapsed() < slow_time / 4,
+                    has_other_copy,
+                    "{size_bytes} bytes"
+                );
+            }
+        }
+    }
+}

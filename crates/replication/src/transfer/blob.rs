@@ -4,6 +4,7 @@
 //! the next one, usually its grandparent, and switches if that is over twice as fast. Only the
 //! slow node's own child wins that race, and a lost race costs about one chunk.
 
+use super::hedging::run_until;
 use super::{Download, Progress, TransferMeter};
 use crate::messages::{Content, ReadChunk, ReadMode, ReadObjects};
 use crate::state::{State, log_storage_error};
@@ -14,7 +15,7 @@ use hashfold_store::{BlobWriter, CHUNK_BYTES, ChunkHashes, Error, Retention};
 use hashfold_transport::watch;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::{sync::Arc, time::Duration};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 const CHUNKS_IN_FLIGHT: usize = 6;
 /// The next source wins a race by delivering this many chunks before the current one delivers half.
@@ -43,7 +44,16 @@ impl State {
         // Taken before joining a broadcast tree, so that every member of a tree makes progress.
         let _permit = self.transfers.blob_permits.acquire().await;
         while let Some((node, mode)) = download.sources.pop() {
-            let chunk_hashes = match self.open_blob(node, download.handle, mode).await {
+            let wait_for_hedge = || {
+                self.wait_for_hedge((node, mode), CHUNK_BYTES, || self.list_alternatives(&download))
+            };
+            let Some(opening) =
+                run_until(self.open_blob(node, download.handle, mode), wait_for_hedge()).await
+            else {
+                self.defer_source(&mut download, node);
+                continue;
+            };
+            let chunk_hashes = match opening {
                 Some(Opening::ChunkHashes(chunk_hashes)) => chunk_hashes,
                 Some(Opening::Redirect(ancestors)) => {
                     download.follow_redirect(node, &ancestors);
@@ -54,13 +64,23 @@ impl State {
             let alternative = download.sources.last().map(|(node, _)| *node);
             let result = match self.open_writer(&download, &chunk_hashes).await {
                 Some(writer) => {
-                    self.receive_blob(node, alternative, &chunk_hashes, &writer, meter).await
+                    let receiving =
+                        self.receive_blob(node, alternative, &chunk_hashes, &writer, meter);
+                    match run_until(receiving, wait_for_hedge()).await {
+                        Some(Ok(())) => {
+                            let finished =
+                                writer.finish(Some(download.handle.hash), Retention::Cached).await;
+                            log_storage_error(finished).map(drop).ok_or(ChunkError::LocalStorage)
+                        }
+                        Some(Err(error)) => Err(error),
+                        None => Err(ChunkError::SlowSource),
+                    }
                 }
                 None => Err(ChunkError::LocalStorage),
             };
             match result {
                 Err(ChunkError::Source) => {}
-                Err(ChunkError::SlowSource) => download.sources.insert(0, (node, ReadMode::Direct)),
+                Err(ChunkError::SlowSource) => self.defer_source(&mut download, node),
                 Ok(()) | Err(ChunkError::LocalStorage) => {
                     self.finish_download(&download, result.is_ok());
                     return None;
@@ -192,8 +212,7 @@ impl State {
             result = try_join_all((0..CHUNKS_IN_FLIGHT).map(|_| receive_chunks())) => result?,
             Some(()) = race_alternative => return Err(ChunkError::SlowSource),
         };
-        let finished = writer.finish(Some(hash), Retention::Cached).await;
-        log_storage_error(finished).map(drop).ok_or(ChunkError::LocalStorage)
+        Ok(())
     }
 
     /// The bytes are not verified yet.
@@ -206,7 +225,9 @@ impl State {
     ) -> Option<Bytes> {
         // The timeout must cover the chunks that are queued on the link ahead of this one.
         let size_bytes = 16 * CHUNKS_IN_FLIGHT as u64 * CHUNK_BYTES;
+        let request_time = Instant::now();
         let bytes = self.call(node, ReadChunk { hash, index }, size_bytes).await?;
+        self.transfers.speeds.lock().record_reply(node, request_time, bytes.len() as u64);
         self.transfers.count_received_bytes(meter, bytes.len());
         Some(bytes)
     }

@@ -1,6 +1,6 @@
 //! Searches for objects in three stages: the caller's hints, the object records, and every node.
 
-use super::{Download, Progress, TransferMeter};
+use super::{Download, DownloadEntry, Progress, TransferMeter};
 use crate::messages::ReadMode;
 use crate::objects::ObjectRecord;
 use crate::placement::may_query_down_nodes;
@@ -28,6 +28,11 @@ pub(super) fn create_placeholder(hash: Hash) -> Handle {
 }
 
 impl Replication {
+    /// Lets a running fetch of the object turn to its `holders` if the present source is late.
+    pub fn add_sources(&self, Location { handle, holders }: Location) {
+        self.state.add_sources(handle.hash, holders);
+    }
+
     /// Fetches an object of any kind and size into the cache by its hash alone.
     pub async fn fetch_and_identify(
         &self,
@@ -57,7 +62,12 @@ impl State {
                 continue;
             }
             let receiver = match self.transfers.downloads.lock().entry(handle.hash) {
-                Entry::Occupied(entry) => entry.get().clone(),
+                Entry::Occupied(mut entry) => {
+                    if !holders.is_empty() {
+                        entry.get_mut().added_sources = holders;
+                    }
+                    entry.get().progress.clone()
+                }
                 // A download may have finished since the first check.
                 Entry::Vacant(_) if self.store.find_handle(&handle.hash).is_some() => continue,
                 Entry::Vacant(entry) => {
@@ -65,7 +75,11 @@ impl State {
                     let mut download = Download { handle, sources: Default::default(), progress };
                     self.set_sources(&mut download, &holders);
                     downloads.push(download);
-                    entry.insert(receiver).clone()
+                    let added_sources = NodeList::new();
+                    entry
+                        .insert(DownloadEntry { progress: receiver, added_sources })
+                        .progress
+                        .clone()
                 }
             };
             waits.push((index, handle, receiver));
@@ -129,12 +143,12 @@ impl State {
     pub(super) fn rank_sources(&self, nodes: &[NodeIndex]) -> NodeList {
         let mut nodes: NodeList =
             nodes.iter().copied().filter(|node| self.may_answer(*node)).collect();
-        let view = self.view.borrow();
-        nodes.sort_unstable_by_key(|node| {
+        let (is_slow, view) = (self.create_slowness_predicate(), self.get_view());
+        nodes.sort_by_cached_key(|node| {
             let pair = u64::from(*node) << 32 | u64::from(self.local_index);
             let mixed = pair.wrapping_mul(0x9e37_79b9_7f4a_7c15);
             let is_live = view.is_up(*node) && self.transport.is_reachable(*node);
-            (!is_live, (mixed ^ mixed >> 32).wrapping_mul(0xbf58_476d_1ce4_e5b9))
+            (!is_live, is_slow(*node), (mixed ^ mixed >> 32).wrapping_mul(0xbf58_476d_1ce4_e5b9))
         });
         nodes.dedup();
         nodes

@@ -7,6 +7,8 @@ mod blob;
 mod broadcast;
 mod closure;
 mod fetch;
+mod hedging;
+mod link_probes;
 mod query;
 mod range;
 mod server;
@@ -16,11 +18,10 @@ mod streamed;
 pub use server::register_handlers;
 
 use crate::messages::ReadMode;
-use hashfold_model::{Handle, Hash, Kind, Map, NodeIndex};
+use hashfold_model::{Handle, Hash, Kind, Map, NodeIndex, NodeList};
 use hashfold_store::{BlobWriter, ChunkHashes};
 use hashfold_transport::watch;
 use parking_lot::Mutex;
-use smallvec::SmallVec;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use tokio::sync::Semaphore;
@@ -51,7 +52,9 @@ pub fn estimate_length(handle: &Handle) -> u64 {
 
 pub struct TransferState {
     /// At most one download for each object. An entry stays until its object is in the store.
-    downloads: Mutex<Map<Hash, watch::Receiver<Progress>>>,
+    downloads: Mutex<Map<Hash, DownloadEntry>>,
+    speeds: Mutex<hedging::SourceSpeeds>,
+    link: Mutex<link_probes::LinkState>,
     trees: Mutex<broadcast::BroadcastTrees>,
     ranges: Mutex<range::RangeCache>,
     search_queue: query::SearchQueue,
@@ -65,6 +68,8 @@ impl Default for TransferState {
     fn default() -> Self {
         Self {
             downloads: Mutex::default(),
+            speeds: Mutex::default(),
+            link: Mutex::default(),
             trees: Mutex::default(),
             ranges: Mutex::default(),
             search_queue: Default::default(),
@@ -93,11 +98,17 @@ enum Progress {
     },
 }
 
+/// What other tasks see of a [`Download`].
+struct DownloadEntry {
+    progress: watch::Receiver<Progress>,
+    /// Holders that became known after the download began.
+    added_sources: NodeList,
+}
+
 /// One object that this node is fetching.
 struct Download {
     handle: Handle,
-    /// The nodes to ask, last first.
-    sources: SmallVec<[(NodeIndex, ReadMode); 4]>,
+    sources: hedging::Sources,
     progress: watch::Sender<Progress>,
 }
 

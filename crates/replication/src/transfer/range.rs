@@ -6,6 +6,7 @@
 use super::TransferMeter;
 use super::blob::Opening;
 use super::fetch::SearchStage;
+use super::hedging::run_until;
 use crate::Missing;
 use crate::messages::ReadMode;
 use crate::state::{State, log_storage_error};
@@ -70,6 +71,12 @@ impl RangeCache {
         self.blobs.push_back(blob);
     }
 
+    /// Forgets the blob's source, and the chunks that were requested from it.
+    fn remove_blob(&mut self, hash: &Hash) {
+        self.blobs.retain(|blob| !blob.is_blob(hash));
+        self.remove_chunks(hash, 0..u64::MAX);
+    }
+
     fn remove_chunks(&mut self, hash: &Hash, indexes: Range<u64>) {
         self.chunks.retain(|(other, index, _)| other != hash || !indexes.contains(index));
     }
@@ -118,28 +125,43 @@ impl State {
         }
 
         let run = self.transfers.ranges.lock().take_run(&hash, range.start);
-        if let Some((source, run_start)) = run
-            && let Some(bytes) = self.read_remote_range(source, run_start, &range, meter).await
-        {
-            return Ok(bytes);
+        if let Some((source, run_start)) = run {
+            let hedge = self.wait_for_hedge((source.node, ReadMode::Direct), CHUNK_BYTES, || {
+                blob.holders.clone()
+            });
+            match run_until(self.read_remote_range(source, run_start, &range, meter), hedge)
+                .await
+                .flatten()
+            {
+                Some(bytes) => return Ok(bytes),
+                None => self.transfers.ranges.lock().remove_blob(&hash),
+            }
         }
         let mut nodes: NodeList = blob.holders.clone();
         let mut stages = SearchStage::ALL.into_iter();
         loop {
-            for node in self.rank_sources(&nodes) {
-                if let Some(Opening::ChunkHashes(chunk_hashes)) =
-                    self.open_blob(node, blob.handle, ReadMode::Direct).await
-                    && let Some(bytes) = self
-                        .read_remote_range(
-                            Source { node, chunk_hashes },
-                            range.start,
-                            &range,
-                            meter,
-                        )
-                        .await
-                {
-                    return Ok(bytes);
+            let mut sources = self.rank_sources(&nodes);
+            while !sources.is_empty() {
+                let node = sources.remove(0);
+                let read = async {
+                    let opening = self.open_blob(node, blob.handle, ReadMode::Direct).await?;
+                    let Opening::ChunkHashes(chunk_hashes) = opening else { return None };
+                    self.read_remote_range(
+                        Source { node, chunk_hashes },
+                        range.start,
+                        &range,
+                        meter,
+                    )
+                    .await
+                };
+                let hedge =
+                    self.wait_for_hedge((node, ReadMode::Direct), CHUNK_BYTES, || sources.clone());
+                match run_until(read, hedge).await {
+                    Some(Some(bytes)) => return Ok(bytes),
+                    Some(None) => {}
+                    None => sources.push(node),
                 }
+                self.transfers.ranges.lock().remove_blob(&hash);
             }
             let stage = stages.next().ok_or(Missing(hash))?;
             nodes = self.find_sources(stage, &[hash]).await.pop().unwrap_or_default();
@@ -196,12 +218,7 @@ impl State {
             .buffered(MAX_READ_AHEAD_CHUNK_COUNT as usize);
         let mut parts = Vec::new();
         for index in indexes.clone() {
-            let Some(Ok(chunk)) = chunks.next().await else {
-                let mut cache = self.transfers.ranges.lock();
-                cache.blobs.retain(|blob| !blob.is_blob(&hash));
-                cache.remove_chunks(&hash, 0..u64::MAX);
-                return None;
-            };
+            let chunk = chunks.next().await?.ok()?;
             parts.push(slice_chunk(&chunk, index, range));
         }
         // Only a chunk that was read in part is likely to be read again.

@@ -21,6 +21,7 @@ pub fn register_handlers(state: &Arc<State>) {
     state.serve(handle_read_objects);
     state.serve(handle_read_chunk);
     state.serve(handle_find_objects);
+    super::link_probes::register_handlers(state);
 }
 
 async fn handle_read_objects(
@@ -28,6 +29,7 @@ async fn handle_read_objects(
     reader: NodeIndex,
     ReadObjects { hashes, mode }: ReadObjects,
 ) -> Option<Vec<Content>> {
+    state.transfers.link.lock().record_request(reader);
     if mode == ReadMode::Forwarded {
         // Waiting for all objects could deadlock, since their trees order the nodes differently.
         let downloads: Option<Vec<_>> =
@@ -66,7 +68,7 @@ async fn handle_read_objects(
 
 impl State {
     fn find_download(&self, hash: &Hash) -> Option<watch::Receiver<Progress>> {
-        self.transfers.downloads.lock().get(hash).cloned()
+        self.transfers.downloads.lock().get(hash).map(|entry| entry.progress.clone())
     }
 
     fn read_content(&self, hash: &Hash, reader: NodeIndex, mode: ReadMode) -> Option<Content> {
@@ -105,9 +107,10 @@ impl State {
 
 async fn handle_read_chunk(
     state: Arc<State>,
-    _reader: NodeIndex,
+    reader: NodeIndex,
     ReadChunk { hash, index }: ReadChunk,
 ) -> Option<Bytes> {
+    state.transfers.link.lock().record_request(reader);
     let download = state.find_download(&hash).and_then(|progress| {
         let Progress::Receiving(_, writer) = progress.borrow().clone() else { return None };
         Some((progress, writer))

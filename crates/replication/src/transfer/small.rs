@@ -1,6 +1,7 @@
 //! Downloads small objects in batches, one message for each source and few megabytes.
 
 use super::fetch::create_placeholder;
+use super::hedging::run_until;
 use super::{Download, TransferMeter, estimate_length};
 use crate::messages::{Content, ReadMode, ReadObjects};
 use crate::state::State;
@@ -8,6 +9,7 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use hashfold_model::{NodeIndex, Object};
 use hashfold_store::is_large_blob;
 use std::{collections::BTreeMap, sync::Arc};
+use tokio::time::Instant;
 
 const MAX_BATCH_BYTES: u64 = 2 << 20;
 /// A hash in the request and the header of its entry in the reply.
@@ -67,7 +69,15 @@ impl State {
         let _permits = self.transfers.small_object_window.acquire_many(permit_count).await;
 
         let hashes = downloads.iter().map(|download| download.handle.hash).collect();
-        let reply = self.call(node, ReadObjects { hashes, mode }, size_bytes).await;
+        let (request_time, call) =
+            (Instant::now(), self.call(node, ReadObjects { hashes, mode }, size_bytes));
+        let list_alternatives =
+            || downloads.iter().flat_map(|download| self.list_alternatives(download)).collect();
+        let hedge = self.wait_for_hedge((node, mode), size_bytes, list_alternatives);
+        let Some(reply) = run_until(call, hedge).await else {
+            downloads.iter_mut().for_each(|download| self.defer_source(download, node));
+            return downloads;
+        };
         let Some(contents) = reply.filter(|contents| contents.len() == downloads.len()) else {
             return downloads;
         };
@@ -92,6 +102,7 @@ impl State {
         });
         let received_bytes: usize = lengths.sum();
         self.transfers.count_received_bytes(meter, received_bytes);
+        self.transfers.speeds.lock().record_reply(node, request_time, received_bytes as u64);
         let store_objects = move |state: &Arc<Self>| {
             let mut unfinished = Vec::new();
             for (mut download, content) in downloads.into_iter().zip(contents) {

@@ -4,12 +4,14 @@
 //! write. A read asks one holder only: after a failure the caller fetches the blob as usual.
 
 use super::TransferMeter;
+use super::hedging::run_until;
 use crate::messages::{Content, ReadMode, ReadObjects};
 use crate::state::{State, log_storage_error};
 use bytes::Bytes;
 use futures::future::join_all;
 use hashfold_model::{Handle, Kind, Location, NodeIndex};
 use std::{collections::BTreeMap, sync::Arc};
+use tokio::time::Instant;
 
 impl State {
     pub async fn read_small_blobs(
@@ -30,7 +32,18 @@ impl State {
         }
         let reads = groups.iter().map(|(source, indexes)| {
             let handles = indexes.iter().map(|index| blobs[*index].handle).collect();
-            self.read_blobs_from(*source, handles, meter)
+            let locations = || indexes.iter().map(|index| &blobs[*index]);
+            let size_bytes = locations().map(|blob| blob.handle.size).sum();
+            let list_holders = move || locations().flat_map(|blob| blob.holders.clone()).collect();
+            async move {
+                let read = self.read_blobs_from(*source, handles, meter);
+                if *source == self.local_index {
+                    return read.await;
+                }
+                let hedge =
+                    self.wait_for_hedge((*source, ReadMode::Direct), size_bytes, list_holders);
+                run_until(read, hedge).await.unwrap_or_default()
+            }
         });
         let mut results = vec![None; blobs.len()];
         for (indexes, contents) in groups.values().zip(join_all(reads).await) {
@@ -42,8 +55,11 @@ impl State {
     /// Neighbouring blobs have the same holders, and one connection uses one core at each end. So
     /// each batch has its own `seed`, which spreads concurrent batches over the live holders.
     fn select_source(&self, holders: &[NodeIndex], seed: u64) -> Option<NodeIndex> {
-        let (sources, view) = (self.rank_sources(holders), self.view.borrow());
-        let is_live = |node: &&NodeIndex| view.is_up(**node) && self.transport.is_reachable(**node);
+        let (sources, view) = (self.rank_sources(holders), self.get_view());
+        let is_slow = self.create_slowness_predicate();
+        let is_live = |node: &&NodeIndex| {
+            view.is_up(**node) && self.transport.is_reachable(**node) && !is_slow(**node)
+        };
         let live_count = sources.iter().take_while(is_live).count().max(1);
         sources.get((seed % live_count as u64) as usize).copied()
     }
@@ -65,7 +81,11 @@ impl State {
         }
         let hashes = handles.iter().map(|handle| handle.hash).collect();
         let request = ReadObjects { hashes, mode: ReadMode::Direct };
-        let contents = self.call(source, request, size_bytes).await.unwrap_or_default();
+        let request_time = Instant::now();
+        let Some(contents) = self.call(source, request, size_bytes).await else {
+            return Vec::new();
+        };
+        self.transfers.speeds.lock().record_reply(source, request_time, size_bytes);
         let meter = meter.clone();
         let verify_blobs = move |state: &Arc<Self>| {
             let verify_blob = |(handle, content): (Handle, Content)| {

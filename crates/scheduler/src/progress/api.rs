@@ -237,6 +237,10 @@ impl Progress {
         self.placement.set_workers(capacities)
     }
 
+    pub fn set_slow_nodes(&mut self, slow_nodes: hashfold_model::SlowNodes) {
+        self.placement.set_slow_nodes(&mut self.dependencies, slow_nodes);
+    }
+
     pub fn discard_unreachable_values(&mut self, is_reachable: impl Fn(NodeIndex) -> bool) {
         self.placement.discard_unreachable_values(&mut self.dependencies, is_reachable);
     }

@@ -114,6 +114,8 @@ pub struct Effects<D: QueueData> {
     pub deliveries: Vec<Delivery<D>>,
     /// Answer each with `handle_fetch`.
     pub fetches: Vec<Fetch<D>>,
+    /// Further holders of values that are being fetched.
+    pub added_sources: Vec<hashfold_model::Location>,
     /// Answer each with `handle_lookup`.
     pub lookups: Vec<Task<D>>,
     /// Steps that miss an object. Answer each with `report_missing_objects`.
@@ -133,6 +135,7 @@ impl<D: QueueData> Default for Effects<D> {
         Self {
             deliveries: Vec::new(),
             fetches: Vec::new(),
+            added_sources: Vec::new(),
             lookups: Vec::new(),
             losses: Vec::new(),
             reports: Vec::new(),
@@ -147,6 +150,7 @@ impl<D: QueueData> Effects<D> {
     pub fn is_empty(&self) -> bool {
         self.deliveries.is_empty()
             && self.fetches.is_empty()
+            && self.added_sources.is_empty()
             && self.lookups.is_empty()
             && self.losses.is_empty()
             && self.reports.is_empty()

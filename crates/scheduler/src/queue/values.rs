@@ -207,6 +207,9 @@ impl<D: QueueData> RunEditor<'_, D> {
             pending @ (Locality::Requested | Locality::Fetching) => pending,
             _ => Locality::Remote,
         };
+        if slot.locality == Locality::Fetching && slot.location.as_ref() != Some(&location) {
+            self.shared.effects.added_sources.push(location.clone());
+        }
         slot.location = Some(location);
         self.release_if_dead(index);
         self.prefetch_value(index);

@@ -39,7 +39,7 @@ pub enum Fault {
     Partition,
     BlockLinks,
     DegradeNetwork,
-    SlowDisk,
+    SlowNode,
     FillDisk,
     FailSyncs,
     CrashDuringWrite,
@@ -72,7 +72,7 @@ const FAULTS: [Fault; 18] = {
         Partition,
         BlockLinks,
         DegradeNetwork,
-        SlowDisk,
+        SlowNode,
         FillDisk,
         FailSyncs,
         CrashDuringWrite,
@@ -208,7 +208,16 @@ impl FaultInjector {
                 loss_probability: self.random.choose_value([0.0, 0.01, 0.2]),
                 duplication_probability: self.random.choose_value([0.0, 0.1]),
             }),
-            Fault::SlowDisk => disk.set_sync_latency(self.random.draw_duration(3000)),
+            Fault::SlowNode => {
+                let latency = self.random.draw_duration(3000);
+                disk.set_sync_latency(latency);
+                // Another draw would change every seed's later faults.
+                match latency.as_millis() % 3 {
+                    0 => cluster.get_processor(target).set_slowdown_factor(100),
+                    1 => cluster.network.limit_link(target, 200_000),
+                    _ => {}
+                }
+            }
             Fault::FillDisk => {
                 disk.set_capacity(Some(disk.get_used_bytes() + self.random.draw_magnitude(10_000)));
             }
@@ -360,6 +369,7 @@ impl FaultInjector {
             let disk = self.cluster.get_disk(index);
             disk.set_capacity(None);
             disk.fail_next_syncs(0);
+            self.cluster.get_processor(index).set_slowdown_factor(1);
             disk.set_sync_latency(self.random.draw_duration(4));
             self.cluster.find_node(index).inspect(|node| node.tasks().resume());
             self.cluster.start_node(index).await;

@@ -5,12 +5,14 @@
 //! bytes may never reach the disk, even if a later sync succeeds, unless they are written again.
 
 mod generations;
+mod metered;
 #[cfg(target_os = "linux")]
 mod page_cache;
 mod real;
 mod simulated;
 mod space;
 
+pub use metered::{Delays, MIN_SLOW_DISK_DELAY, MeteredDisk};
 pub use real::{RealDisk, is_metadata_error};
 pub use simulated::{DiskSnapshot, SimulatedDisk};
 pub(crate) use space::write_outside_reserve;

@@ -8,6 +8,7 @@ mod partition;
 mod replanning;
 mod retries;
 mod shipping;
+mod slow_workers;
 mod survey;
 
 pub use survey::{Lender, ValueRequests};
@@ -32,6 +33,7 @@ pub(super) struct Placement {
     pub dispatcher: Dispatcher,
     pub partition: PartitionPlacement,
     survey: Survey,
+    evictions: BTreeMap<NodeIndex, slow_workers::Eviction>,
     /// The pending checks that no worker was allowed to execute at the last plan.
     blocked_checks: Vec<StepIndex>,
     wait_reasons: BTreeMap<StepIndex, WaitReason>,
@@ -49,6 +51,7 @@ impl Placement {
             dispatcher: Dispatcher::new(graph.step_count(), is_nested),
             partition: PartitionPlacement::default(),
             survey: Survey::default(),
+            evictions: BTreeMap::new(),
             blocked_checks: Vec::new(),
             wait_reasons: BTreeMap::new(),
             needs_replanning: true,

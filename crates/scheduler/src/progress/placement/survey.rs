@@ -5,7 +5,7 @@
 //! planned too. Ancestors are requested in advance, or each level of the graph would take a round trip.
 
 use crate::dispatch::Dispatcher;
-use crate::progress::dependencies::StepTable;
+use crate::progress::dependencies::{Availability, StepTable};
 use crate::{Topology, WorkerCapacity};
 use hashfold_model::{Graph, Handle, Location, Map, NodeIndex, Set, StepIndex};
 use std::collections::BTreeMap;
@@ -49,6 +49,10 @@ impl SurveyedRun<'_> {
             let others = workers.iter().map(|worker| worker.node);
             let mut nodes: Vec<NodeIndex> =
                 holders.iter().copied().chain(self.iterate_readers(*step)).chain(others).collect();
+            // A value that was recomputed on a slow node is not doubtful, and so is not recomputed again.
+            if self.steps[*step].availability == Availability::Doubtful {
+                nodes.retain(|node| !self.dispatcher.worker_set.slow_nodes().has_slow_io(*node));
+            }
             nodes.sort_unstable();
             nodes.dedup();
             nodes.into_iter().for_each(|n| requests.entry(n).or_default().push((*step, *handle)));

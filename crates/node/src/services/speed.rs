@@ -1,0 +1,253 @@
+//! Compares this node's CPU, disk and link with those of its peers, and logs it if it is an outlier.
+//!
+//! A node is the only author of its entry, since only it knows its own load. It measures only while
+//! it works, is slow, or has a sign of being so, and the log changes only if the verdict does.
+
+use super::Services;
+use crate::logging::LogError;
+use crate::rpc::{GetSpeed, Speed};
+use futures::{StreamExt, stream::FuturesUnordered};
+use hashfold_control::{Command, Control};
+use hashfold_model::{NodeList, SlowResource};
+use hashfold_replication::SpeedMonitor;
+use hashfold_store::{Delays, MIN_SLOW_DISK_DELAY, MeteredDisk};
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+use tokio::sync::{Mutex, Notify};
+use tokio::time::{Instant, sleep, timeout};
+
+/// How many times slower than its peers a resource is when it becomes an outlier, and while it stays one.
+const CPU_FACTORS: [u32; 2] = [3, 2];
+const DISK_FACTORS: [u32; 2] = [8, 4];
+const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(20);
+const RECOVERY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// A measurement takes about 15 ms of one core.
+const CPU_MEASUREMENT_LIFETIME: Duration = Duration::from_secs(4);
+const REFERENCE_LIFETIME: Duration = Duration::from_secs(30);
+/// A new outlier is compared with a reference of at most this age, since a load may have slowed all nodes.
+const MAX_CONFIRMATION_AGE: Duration = Duration::from_millis(200);
+const READ_PROBE_TIMEOUT: Duration = Duration::from_millis(80);
+const ASKED_PEER_COUNT: usize = 4;
+/// The reference is the median of the first replies, so one slow peer neither delays nor changes it.
+const REPLY_COUNT: usize = 3;
+const MIN_REPLY_COUNT: usize = 2;
+const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub(crate) struct SpeedSensors {
+    control: Control,
+    disk: Arc<MeteredDisk>,
+    check_signal: Arc<Notify>,
+    is_link_slow: AtomicBool,
+    /// The latest two measurements of the CPU, newest first, and the time of the newest.
+    fuel_rates: Mutex<Option<([u64; 2], Instant)>>,
+}
+
+impl SpeedSensors {
+    pub(super) fn new(control: Control, disk: Arc<MeteredDisk>, check_signal: Arc<Notify>) -> Self {
+        Self {
+            control,
+            disk,
+            check_signal,
+            is_link_slow: false.into(),
+            fuel_rates: Mutex::default(),
+        }
+    }
+
+    /// Has the node compare itself with its peers. Frequent calls cost no further measurement.
+    pub fn request_check(&self) {
+        self.check_signal.notify_one();
+    }
+}
+
+impl std::fmt::Debug for SpeedSensors {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("SpeedSensors")
+    }
+}
+
+impl SpeedMonitor for SpeedSensors {
+    fn list_slow_nodes(&self) -> NodeList {
+        self.control.get_slow_nodes().list_nodes_with_slow_io()
+    }
+
+    fn set_link_slow(&self, is_slow: bool) {
+        self.is_link_slow.store(is_slow, Relaxed);
+        self.request_check();
+    }
+}
+
+/// The CPU and the disk, if they are outliers. `logged` has those that have been so far.
+fn find_outliers(
+    own: Speed,
+    reference: Speed,
+    logged: &BTreeSet<SlowResource>,
+) -> BTreeSet<SlowResource> {
+    let cpu_factor = CPU_FACTORS[usize::from(logged.contains(&SlowResource::Cpu))];
+    let disk_factor = DISK_FACTORS[usize::from(logged.contains(&SlowResource::Disk))];
+    let is_delayed = |own, reference| own >= MIN_SLOW_DISK_DELAY.max(disk_factor * reference);
+    let is_cpu_slow = own.fuel_per_second <= reference.fuel_per_second / u64::from(cpu_factor);
+    let is_disk_slow = is_delayed(own.read_delay, reference.read_delay)
+        || is_delayed(own.sync_delay, reference.sync_delay);
+    let resources =
+        [is_cpu_slow.then_some(SlowResource::Cpu), is_disk_slow.then_some(SlowResource::Disk)];
+    resources.into_iter().flatten().collect()
+}
+
+/// Of two middle values, it takes the slower one.
+fn compute_median(mut speeds: Vec<Speed>) -> Speed {
+    let index = speeds.len() / 2;
+    Speed {
+        fuel_per_second: speeds
+            .select_nth_unstable_by_key(index, |s| !s.fuel_per_second)
+            .1
+            .fuel_per_second,
+        read_delay: speeds.select_nth_unstable_by_key(index, |s| s.read_delay).1.read_delay,
+        sync_delay: speeds.select_nth_unstable_by_key(index, |s| s.sync_delay).1.sync_delay,
+    }
+}
+
+impl Services {
+    pub(crate) async fn monitor_speed(self) {
+        let mut reference = None;
+        loop {
+            sleep(MIN_CHECK_INTERVAL).await;
+            let signal = self.speed.check_signal.notified();
+            let is_requested = timeout(RECOVERY_CHECK_INTERVAL, signal).await.is_ok();
+            let logged = self.control.get_slow_resources(self.index);
+            if !self.control.is_ready() || !is_requested && logged.is_empty() {
+                continue;
+            }
+            let link = self.speed.is_link_slow.load(Relaxed).then_some(SlowResource::Link);
+            // Peers would answer over the slow link, so its entry does not wait for them.
+            let mut resources = match link {
+                Some(link) if !logged.contains(&link) => logged.clone(),
+                _ => self.compare_with_peers(&mut reference, &logged).await,
+            };
+            resources.extend(link);
+            if resources != logged {
+                match resources.is_empty() {
+                    true => tracing::info!("this node is no longer slower than its peers"),
+                    false => tracing::warn!(?resources, "this node is much slower than its peers"),
+                }
+                let command = Command::SetSlowResources { node: self.index, resources };
+                self.control.propose(command).await.log_error("log the node's slow resources");
+            } else if !logged.is_empty() {
+                sleep(RECOVERY_CHECK_INTERVAL).await;
+                if logged.contains(&SlowResource::Disk) {
+                    // A timeout would let a hung disk collect threads.
+                    self.speed.disk.probe_reads(&self.tasks, Duration::MAX).await;
+                    self.replication.probe_local_disk().await;
+                }
+            }
+        }
+    }
+
+    /// `reference` caches the peers' speed with its time. Without one, the node is no outlier.
+    async fn compare_with_peers(
+        &self,
+        reference: &mut Option<(Option<Speed>, Instant)>,
+        logged: &BTreeSet<SlowResource>,
+    ) -> BTreeSet<SlowResource> {
+        // One measurement changes no verdict.
+        let ([latest_rate, previous_rate], ()) =
+            tokio::join!(biased; self.measure_fuel_rates(), self.confirm_slow_read());
+        let own = Speed {
+            fuel_per_second: match logged.contains(&SlowResource::Cpu) {
+                true => latest_rate.min(previous_rate),
+                false => latest_rate.max(previous_rate),
+            },
+            read_delay: self.speed.disk.get_read_delays().compute_median(),
+            sync_delay: self.speed.disk.get_sync_delays().compute_median(),
+        };
+        let compare = |speed: Option<Speed>| {
+            speed.map(|speed| find_outliers(own, speed, logged)).unwrap_or_default()
+        };
+        if let Some((speed, time)) = *reference {
+            let outliers = compare(speed);
+            let max_age =
+                if outliers.is_subset(logged) { REFERENCE_LIFETIME } else { MAX_CONFIRMATION_AGE };
+            if time.elapsed() < max_age {
+                return outliers;
+            }
+        }
+        compare(reference.insert((self.query_peer_speed().await, Instant::now())).0)
+    }
+
+    /// A step reads its chunks in turn, so its own reads would take long to show a slow disk.
+    async fn confirm_slow_read(&self) {
+        let delays = self.speed.disk.get_read_delays();
+        if delays.get_latest() >= MIN_SLOW_DISK_DELAY
+            && delays.compute_median() < MIN_SLOW_DISK_DELAY
+        {
+            let probe_reads = || self.speed.disk.probe_reads(&self.tasks, READ_PROBE_TIMEOUT);
+            tokio::join!(biased; probe_reads(), probe_reads());
+        }
+    }
+
+    async fn query_peer_speed(&self) -> Option<Speed> {
+        let view = self.get_view();
+        let peers =
+            self.sample_peers(&view).into_iter().filter(|node| self.is_reachable(&view, *node));
+        let calls: FuturesUnordered<_> = (peers.take(ASKED_PEER_COUNT))
+            .map(|node| self.transport.call(node, GetSpeed, CALL_TIMEOUT))
+            .collect();
+        let replies = calls.filter_map(|reply| std::future::ready(reply.ok()));
+        let speeds: Vec<Speed> = replies.take(REPLY_COUNT).collect().await;
+        (speeds.len() >= MIN_REPLY_COUNT).then(|| compute_median(speeds))
+    }
+
+    /// An idle node's delays are old, so it syncs once more. A disk that the nodes share then makes
+    /// none of them an outlier.
+    pub(crate) async fn report_speed(self) -> Speed {
+        let ([fuel_per_second, _], ()) =
+            tokio::join!(biased; self.measure_fuel_rates(), self.replication.probe_local_disk());
+        let summarize = |delays: Delays| delays.compute_median().max(delays.get_latest());
+        Speed {
+            fuel_per_second,
+            read_delay: summarize(self.speed.disk.get_read_delays()),
+            sync_delay: summarize(self.speed.disk.get_sync_delays()),
+        }
+    }
+
+    /// The latest two measurements, newest first. A missing one is `u64::MAX`.
+    async fn measure_fuel_rates(&self) -> [u64; 2] {
+        let mut cache = self.speed.fuel_rates.lock().await;
+        let previous_rate = match *cache {
+            Some((rates, time)) if time.elapsed() < CPU_MEASUREMENT_LIFETIME => return rates,
+            Some(([rate, _], _)) => rate,
+            None => u64::MAX,
+        };
+        let processor = self.options.processor.clone();
+        let rate = self.tasks.run_blocking(move || processor.measure_fuel_per_second()).await;
+        cache.insert(([rate, previous_rate], Instant::now())).0
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use SlowResource::{Cpu, Disk};
+
+    fn create_speed(fuel_per_second: u64, delay_ms: u64) -> Speed {
+        let sync_delay = Duration::from_millis(delay_ms);
+        Speed { fuel_per_second, read_delay: Duration::ZERO, sync_delay }
+    }
+
+    #[test]
+    fn outliers_are_relative_to_the_median_and_have_hysteresis() {
+        let peers = [(1000, 20), (100, 900), (1200, 1)];
+        let reference = compute_median(peers.map(|(rate, delay)| create_speed(rate, delay)).into());
+        for (own, logged, expected) in [
+            (create_speed(400, 100), &[][..], &[][..]),
+            (create_speed(400, 100), &[Cpu, Disk], &[Cpu, Disk]),
+            (create_speed(300, 100), &[], &[Cpu]),
+            (create_speed(600, 160), &[Cpu], &[Disk]),
+            (create_speed(600, 70), &[Cpu, Disk], &[]),
+        ] {
+            let outliers = find_outliers(own, reference, &logged.iter().copied().collect());
+            assert_eq!(Vec::from_iter(outliers), expected, "{own:?} after {logged:?}");
+        }
+    }
+}

@@ -1,0 +1,151 @@
+//! One node of eight has a slow CPU, disk or link. Times are virtual, and so repeatable.
+
+use crate::harness::*;
+use hashfold_model::{NodeIndex, SlowResource};
+use hashfold_node::SimulatedProcessor;
+use serde_json::Value;
+use std::{sync::Arc, time::Duration};
+use tokio::time::{Instant, sleep, timeout};
+
+const NODE_COUNT: u32 = 8;
+const SLOW_NODE: NodeIndex = 4;
+
+thread_local! {
+    /// That of `SLOW_NODE`. Each test has its own thread.
+    static PROCESSOR: Arc<SimulatedProcessor> = Arc::default();
+}
+
+async fn start_cluster() -> Cluster {
+    Cluster::start_with_options(NODE_COUNT, |options| {
+        options.check_rate = 0.0;
+        if options.control.descriptor.address == format!("node-{SLOW_NODE}:1") {
+            options.processor = PROCESSOR.with(Arc::clone);
+        }
+    })
+    .await
+}
+
+fn list_outliers(cluster: &Cluster) -> Vec<(NodeIndex, SlowResource)> {
+    let nodes = cluster.get_gateway().control().get_slow_nodes().0.into_iter();
+    nodes.flat_map(|(node, resources)| resources.into_iter().map(move |r| (node, r))).collect()
+}
+
+async fn wait_for_outliers(cluster: &Cluster, expected: &[(NodeIndex, SlowResource)]) {
+    let waiting = async {
+        while list_outliers(cluster) != expected {
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    _ = timeout(Duration::from_secs(60), waiting).await;
+    assert_eq!(list_outliers(cluster), expected);
+}
+
+fn count_slow_executions(cluster: &Cluster) -> u64 {
+    cluster.nodes[&SLOW_NODE].worker.get_worker_load().execution_count
+}
+
+/// Asserts that the answers and the price are the evaluator's, and returns the job's time.
+async fn run_job(cluster: &mut Cluster, lines: &[Value]) -> Duration {
+    let start_time = Instant::now();
+    let report = cluster.run_checked(lines).await;
+    assert_eq!(report.status.totals.price, cluster.compute_price(lines));
+    start_time.elapsed()
+}
+
+async fn create_spinning_job(cluster: &mut Cluster, salt: usize) -> Vec<Value> {
+    let mut lines = vec![cluster.upload_module("toolbox").await];
+    lines.extend((0..16).map(|index| {
+        let command = format!("spin 2000000 echo {salt}-{index}");
+        create_step(&format!("spin-{index}"), "toolbox", &command, &[])
+    }));
+    lines
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_cpu_has_its_steps_copied_and_gets_none_until_it_recovers() {
+    let mut cluster = start_cluster().await;
+    let lines = create_spinning_job(&mut cluster, 0).await;
+    run_job(&mut cluster, &lines).await;
+    let load = cluster.nodes[&SLOW_NODE].worker.get_worker_load();
+    let slow_step_time = 10_000 * load.executing_time / load.execution_count as u32;
+
+    PROCESSOR.with(|processor| processor.set_slowdown_factor(10_000));
+    let lines = create_spinning_job(&mut cluster, 1).await;
+    let job_time = run_job(&mut cluster, &lines).await;
+    assert!(job_time < slow_step_time / 4, "{job_time:?} with steps of {slow_step_time:?}");
+    assert_eq!(list_outliers(&cluster), [(SLOW_NODE, SlowResource::Cpu)]);
+
+    let execution_count = {
+        sleep(Duration::from_secs(1)).await;
+        count_slow_executions(&cluster)
+    };
+    let lines = create_spinning_job(&mut cluster, 2).await;
+    run_job(&mut cluster, &lines).await;
+    PROCESSOR.with(|processor| processor.set_slowdown_factor(1));
+    wait_for_outliers(&cluster, &[]).await;
+    assert_eq!(count_slow_executions(&cluster), execution_count);
+
+    let lines = create_spinning_job(&mut cluster, 3).await;
+    run_job(&mut cluster, &lines).await;
+    assert!(count_slow_executions(&cluster) > execution_count);
+}
+
+#[tokio::test(start_paused = true)]
+async fn values_behind_a_slow_link_are_recomputed_at_no_charge() {
+    const VALUE_BYTES: u32 = 1_200_000;
+    let mut cluster = start_cluster().await;
+    let mut lines = vec![cluster.upload_module("toolbox").await];
+    for index in 0..32 {
+        let (name, bytes) = (format!("input-{index}"), vec![index as u8; VALUE_BYTES as usize]);
+        lines.push(cluster.upload_blob(&name, bytes, index % NODE_COUNT).await);
+        lines.push(create_step(&format!("map-{index}"), "toolbox", "concatenate x", &[&name]));
+    }
+    for group in 0..4 {
+        let names = Vec::from_iter((0..8).map(|offset| format!("map-{}", 8 * group + offset)));
+        let inputs = Vec::from_iter(names.iter().map(String::as_str));
+        lines.push(create_step(&format!("reduce-{group}"), "toolbox", "checksum", &inputs));
+    }
+    // Every node then has the module.
+    let first_lines = create_spinning_job(&mut cluster, 0).await;
+    run_job(&mut cluster, &first_lines).await;
+
+    let value_time = Duration::from_secs(4);
+    cluster.network.limit_link(SLOW_NODE, VALUE_BYTES / value_time.as_secs() as u32);
+    let job_time = run_job(&mut cluster, &lines).await;
+    assert!(job_time < value_time / 4, "{job_time:?}");
+    assert_eq!(list_outliers(&cluster), [(SLOW_NODE, SlowResource::Link)]);
+    sleep(Duration::from_secs(40)).await;
+    assert_eq!(list_outliers(&cluster), [(SLOW_NODE, SlowResource::Link)]);
+    cluster.network.heal();
+    wait_for_outliers(&cluster, &[]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn uploads_pass_over_a_slow_disk_and_keep_three_replicas() {
+    let (mut cluster, latency) = (start_cluster().await, Duration::from_millis(200));
+    cluster.get_disk(SLOW_NODE).set_sync_latency(latency);
+    let mut delayed_count = 0;
+    for index in 0..200_u32 {
+        let start_time = Instant::now();
+        let line = cluster.upload_scattered_blob("blob", index.to_le_bytes().into()).await;
+        delayed_count += u32::from(start_time.elapsed() >= latency);
+        let hash = line["hash"].as_str().unwrap().parse().unwrap();
+        let holders = cluster.nodes.values().filter(|node| node.store().is_durable(&hash));
+        assert!(holders.count() >= 3);
+    }
+    assert!((1..=4).contains(&delayed_count), "{delayed_count} uploads waited for the slow disk");
+    assert_eq!(list_outliers(&cluster), [(SLOW_NODE, SlowResource::Disk)]);
+    cluster.get_disk(SLOW_NODE).set_sync_latency(Duration::ZERO);
+    wait_for_outliers(&cluster, &[]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn equally_slow_disks_make_no_outlier() {
+    let mut cluster = start_cluster().await;
+    cluster.disks.iter().for_each(|disk| disk.set_sync_latency(Duration::from_millis(100)));
+    for index in 0..20_u32 {
+        cluster.upload_blob("blob", index.to_le_bytes().into(), SLOW_NODE).await;
+        let control = cluster.get_gateway().control();
+        assert!((0..NODE_COUNT).all(|node| control.get_slow_resources(node).is_empty()));
+    }
+}
