@@ -26,14 +26,14 @@ pub use aborts::{AbortReason, RetryReason, StepAbort};
 pub use bill::{Bill, ProcedureTotals, WaivedTotals};
 pub use ledger::{BlockStatements, Charge, Ledger, PaymentStatus, RecordedCost, Spending};
 pub use messages::{
-    AssignedStep, Assignment, Binding, ExecutionMode, FinishedStep, KnownValue, LazyLimits, Loan,
-    MissingInput, Payer, Refusal, Report, Route, RunContext, RunId, RunOwner, StepReport,
-    StepRequest, StepResult, TINY_VALUE_BYTES, ValueId, WorkerStatus,
+    AssignedStep, Assignment, Binding, ExecutionMode, ExportDestination, FinishedStep, KnownValue,
+    LazyLimits, Loan, MissingInput, Payer, Refusal, Report, Route, RunContext, RunId, RunOwner,
+    StepReport, StepRequest, StepResult, TINY_VALUE_BYTES, ValueId, WorkerStatus,
 };
 pub use partition::{
-    Acknowledgement, DemandLevel, Epoch, Export, Import, JobSeal, OwnerEntry, OwnerMessage,
-    Partition, PartitionIndex, PartitionMap, PlannedStep, ROOT_PARTITION, Seal, SealRejection,
-    combine_seals, compute_first_epoch,
+    Acknowledgement, Consumers, DemandLevel, Epoch, Export, Import, JobSeal, OwnerEntry,
+    OwnerMessage, Partition, PartitionIndex, PartitionMap, PlannedStep, ROOT_PARTITION, Seal,
+    SealRejection, combine_seals, compute_first_epoch,
 };
 pub use placement::{DiskShortage, WaitReason};
 pub use planner::{PlacementPolicy, Plan, Planner, PlanningState, WorkerCapacity};

@@ -197,6 +197,8 @@ pub struct KnownValue {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Loan {
     pub lender: NodeIndex,
+    /// The loan ends with the lender's run of this partition, which may not be the receiver's.
+    pub partition: PartitionIndex,
     pub id: u64,
 }
 
@@ -263,6 +265,7 @@ pub struct AssignedStep {
     pub computation: Option<Hash>,
     /// The homes of the step's consumers.
     pub destinations: NodeList,
+    pub exports: Box<[ExportDestination]>,
     /// Whether a consumer reads the bytes.
     pub pushes_bytes: bool,
     /// The value has many consumers.
@@ -283,11 +286,21 @@ pub struct AssignedStep {
     pub mode: ExecutionMode,
 }
 
+/// The home of a consumer in another partition.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExportDestination {
+    pub node: NodeIndex,
+    pub partition: PartitionIndex,
+    /// The index of the import in that partition.
+    pub step: StepIndex,
+}
+
 /// Replaces the fields of the same names in a step that was assigned earlier.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Route {
     pub step: StepIndex,
     pub destinations: NodeList,
+    pub exports: Box<[ExportDestination]>,
     pub pushes_bytes: bool,
 }
 

@@ -103,7 +103,7 @@ impl Loans {
         tracing::trace!(target: "mechanism", "loan");
         let id = self.next_id.fetch_add(1, Ordering::Relaxed);
         self.holds.lock().insert((run, id), hold);
-        Loan { lender, id }
+        Loan { lender, partition: run.partition, id }
     }
 
     /// The hold that causes `release` when it ends.

@@ -8,7 +8,7 @@ use crate::rpc::{CALL_TIMEOUT, Deliver, DeliverBulk, ReleaseLoans};
 use crate::services::{Hold, Release};
 use bytes::Bytes;
 use hashfold_model::{CHUNK_BYTES, Handle, Kind, Map, NodeIndex, Object};
-use hashfold_scheduler::{AssignedStep, KnownValue, RunId, TINY_VALUE_BYTES, ValueId};
+use hashfold_scheduler::{AssignedStep, KnownValue, Route, RunId, TINY_VALUE_BYTES, ValueId};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 
@@ -47,16 +47,22 @@ fn count_bytes(values: &[KnownValue]) -> u64 {
 impl Worker {
     pub(super) fn send_deliveries(&self, deliveries: Vec<Delivery>) {
         let mut messages: BTreeMap<(NodeIndex, RunId), Vec<KnownValue>> = BTreeMap::new();
-        for Delivery { run, attachment, destinations, value, pushes_bytes, hold } in deliveries {
+        for Delivery { run, attachment, route, value, hold } in deliveries {
+            let Route { step, destinations, exports, pushes_bytes } = route;
             let handle = value.location.handle;
-            let bytes = (pushes_bytes && is_pushed(&handle, destinations.len()))
+            let bytes = (pushes_bytes && is_pushed(&handle, destinations.len() + exports.len()))
                 .then(|| self.read_small_blob(&handle))
                 .flatten();
-            for node in destinations {
-                let mut value = value.clone();
-                value.bytes = bytes.clone().filter(|_| self.take_credit(node, handle.size));
+            let exports =
+                exports.iter().map(|to| (to.node, run.with_partition(to.partition), to.step));
+            for (node, consuming_run, step) in
+                destinations.iter().map(|node| (*node, run, step)).chain(exports)
+            {
+                let mut value = KnownValue { id: ValueId::Step(step), ..value.clone() };
+                value.bytes = (bytes.clone())
+                    .filter(|_| node != self.index && self.take_credit(node, handle.size));
                 self.lend_unless_pushed((run, &attachment), &mut value, hold.as_ref());
-                messages.entry((node, run)).or_default().push(value);
+                messages.entry((node, consuming_run)).or_default().push(value);
             }
         }
         for ((node, run), values) in messages {
@@ -67,7 +73,8 @@ impl Worker {
     /// Opens the connections that `steps` will use often, so that no value waits for a handshake.
     pub(super) fn connect_to_consumers(&self, steps: &[AssignedStep]) {
         let mut counts: BTreeMap<NodeIndex, u64> = BTreeMap::new();
-        for node in steps.iter().flat_map(|step| &step.destinations) {
+        let exports = steps.iter().flat_map(|step| &step.exports).map(|export| &export.node);
+        for node in steps.iter().flat_map(|step| &step.destinations).chain(exports) {
             *counts.entry(*node).or_default() += u64::from(*node != self.index);
         }
         for (node, _) in counts.into_iter().filter(|(_, count)| *count >= DIRECT_MESSAGE_COUNT) {

@@ -18,8 +18,11 @@ impl Worker {
             let mut messages: BTreeMap<NodeIndex, Vec<(RunId, u64)>> = BTreeMap::new();
             for release in releases.drain(..) {
                 match release {
-                    Release::Loan(run, Loan { lender, id }) => {
-                        messages.entry(lender).or_default().push((run, id));
+                    Release::Loan(run, Loan { lender, partition, id }) => {
+                        messages
+                            .entry(lender)
+                            .or_default()
+                            .push((run.with_partition(partition), id));
                     }
                     Release::Run(run, workers) => {
                         self.coordinator.close_channel(run, 0);

@@ -1,6 +1,6 @@
 //! Delivers entries between owners in order and once, over calls that are lost, repeated or reordered.
 
-use super::PartitionIndex;
+use super::{Consumers, PartitionIndex};
 use crate::StepError;
 use hashfold_model::{Evidence, NodeIndex, NodeList, Outcome, StepIndex};
 use serde::{Deserialize, Serialize};
@@ -36,6 +36,8 @@ pub enum OwnerEntry {
         executor: Option<NodeIndex>,
         /// Empty unless `outcome` is a failure.
         diagnostic: String,
+        /// Its producer has sent the value to the consumers' homes that the exporter knows.
+        was_delivered: bool,
     },
     /// `error` is that of `cause`, which may be in any partition.
     Failed { step: StepIndex, cause: StepIndex, error: StepError },
@@ -46,6 +48,8 @@ pub enum OwnerEntry {
         /// One more than that of the demand for a lost value that caused this one.
         depth: u8,
     },
+    /// Replaces the homes to which the step's producer sends its value.
+    Reroute { step: StepIndex, consumers: Consumers },
     /// The importer has seen another outcome: under the resolved key with `key_prefix`, or else
     /// settled by an earlier owner.
     Disagreement { step: StepIndex, key_prefix: Option<u64>, evidence: Evidence },
@@ -166,6 +170,11 @@ impl Exchange {
         if is_new {
             let mut entries = std::mem::take(&mut peer.entries);
             entries.retain(|entry| !matches!(entry, OwnerEntry::Demand { .. }));
+            for entry in &mut entries {
+                if let OwnerEntry::Settled { was_delivered, .. } = entry {
+                    *was_delivered = false;
+                }
+            }
             *peer = Peer { epoch, entries, ..Peer::default() };
         }
         is_new

@@ -17,4 +17,4 @@ pub use map::{PartitionIndex, PartitionMap, ROOT_PARTITION};
 pub(crate) use seals::SealedCharges;
 pub use seals::{JobSeal, Seal, SealRejection, combine_seals};
 pub(crate) use split::split_graph;
-pub use split::{Export, Import, Partition, PlannedStep};
+pub use split::{Consumers, Export, Import, Partition, PlannedStep};

@@ -1,11 +1,13 @@
 //! Builds the graph of each partition.
 
 use super::{PartitionIndex, PartitionMap, ROOT_PARTITION};
-use crate::Topology;
 use crate::progress::Sampling;
+use crate::{Topology, ValueId};
 use bytes::Bytes;
 use foldhash::fast::FixedState;
-use hashfold_model::{Graph, GraphTables, Hash, Location, NodeIndex, Operation, Step, StepIndex};
+use hashfold_model::{
+    Graph, GraphTables, Hash, Location, NodeIndex, NodeList, Operation, Step, StepIndex,
+};
 use indexmap::IndexSet;
 use serde::{Deserialize, Serialize};
 
@@ -16,23 +18,54 @@ pub struct PlannedStep {
     pub rank: u32,
 }
 
+/// The assigned consumers of a step in one partition.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Consumers {
+    /// Sorted.
+    pub homes: NodeList,
+    pub reads_bytes: bool,
+}
+
+impl Consumers {
+    /// `consumers` yields steps of `graph` with their homes.
+    #[inline]
+    pub(crate) fn new(
+        graph: &Graph,
+        consumers: impl Iterator<Item = (StepIndex, NodeIndex)>,
+    ) -> Self {
+        let (mut homes, mut reads_bytes) = (NodeList::new(), false);
+        for (consumer, home) in consumers {
+            if homes.last() != Some(&home) {
+                homes.push(home);
+            }
+            // Only an application reads bytes, and its procedure is its one certainly readable edge.
+            reads_bytes |= graph.get_edges(consumer)[0].is_readable();
+        }
+        homes.sort_unstable();
+        homes.dedup();
+        Self { homes, reads_bytes }
+    }
+}
+
 /// A step of another partition that an edge names. The local graph has a placeholder without edges.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Import {
     pub step: StepIndex,
     pub computation: Hash,
     pub exporter: PartitionIndex,
-    /// A planned step demands it, so both owners start as if its outcome had been demanded.
-    pub has_planned_consumer: bool,
+    /// The homes of its planned consumers. With any, both owners start as if its outcome had been
+    /// demanded.
+    pub homes: NodeList,
 }
 
 /// A step that a demanded step of `importer` demands.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Export {
     pub step: StepIndex,
     pub importer: PartitionIndex,
-    /// Equals [`Import::has_planned_consumer`].
-    pub has_planned_consumer: bool,
+    /// Equals [`Import::step`].
+    pub import_step: StepIndex,
+    pub consumers: Consumers,
 }
 
 /// What an owner needs to start. Step and object indexes are local, unless they are named global.
@@ -47,6 +80,8 @@ pub struct Partition {
     pub outputs: Vec<StepIndex>,
     pub imports: Vec<Import>,
     pub exports: Vec<Export>,
+    /// The imports and exports that have many consumers in the whole graph.
+    pub shared_steps: Vec<StepIndex>,
     pub plan: Vec<PlannedStep>,
     pub locations: Vec<(u32, Location)>,
     pub literals: Vec<(u32, Bytes)>,
@@ -92,8 +127,8 @@ pub(crate) fn split_graph(
             targets.map(|edge| edge.get_target()).filter(|step| map.get_partition(*step) != index);
         partitions[usize::from(index)].global_steps.extend(imports.chain([step]));
     }
-    let mut is_planned = vec![false; step_count];
-    plan.iter().for_each(|planned| is_planned[planned.step as usize] = true);
+    let mut homes = vec![None; step_count];
+    plan.iter().for_each(|planned| homes[planned.step as usize] = Some(planned.home));
     // The local index of each global step: in the current partition, and in the step's own.
     let (mut local_steps, mut own_steps) = (vec![0; step_count], vec![0; step_count]);
     let mut global_exports = Vec::new();
@@ -108,32 +143,41 @@ pub(crate) fn split_graph(
             (partition.graph, partition.global_objects) =
                 build_local_graph(graph, steps, &local_steps, is_own);
         }
-        // `None` for a step without a demanded consumer, and else whether one is planned.
-        let mut demands = vec![None; steps.len()];
+        // Each edge from a demanded step to an import, sorted by the import.
+        let mut demands = Vec::new();
         for step in steps.iter().filter(|step| is_own(**step) && topology.is_demanded(**step)) {
-            for input in graph.iterate_demands(*step) {
-                let demand = &mut demands[local_steps[input as usize] as usize];
-                *demand = Some(is_planned[*step as usize]).max(*demand);
-            }
+            let imports = graph.iterate_demands(*step).filter(|input| !is_own(*input));
+            demands.extend(imports.map(|import| (import, *step)));
         }
-        for ((step, &global), demand) in (0..).zip(steps).zip(demands) {
+        demands.sort_unstable();
+        let mut demands = demands.chunk_by(|first, second| first.0 == second.0).peekable();
+        for (step, &global) in (0..).zip(steps) {
             if is_own(global) {
                 own_steps[global as usize] = step;
                 continue;
             }
+            let demand = demands.next_if(|edges| edges[0].0 == global);
             if index == ROOT_PARTITION && demand.is_none() {
                 continue;
             }
             let (computation, exporter) = (hashes[global as usize], map.get_partition(global));
-            let has_planned_consumer = demand == Some(true);
-            partition.imports.push(Import { step, computation, exporter, has_planned_consumer });
-            let export = Export { step: global, importer: index, has_planned_consumer };
+            let find_home = |&(_, consumer)| Some((consumer, homes[consumer as usize]?));
+            let consumers =
+                Consumers::new(graph, demand.into_iter().flatten().filter_map(find_home));
+            let homes = consumers.homes.clone();
+            partition.imports.push(Import { step, computation, exporter, homes });
+            partition
+                .shared_steps
+                .extend(topology.is_shared(ValueId::Step(global)).then_some(step));
+            let export = Export { step: global, importer: index, import_step: step, consumers };
             global_exports.extend(demand.map(|_| export));
         }
     }
     let locate_step = |step| (usize::from(map.get_partition(step)), own_steps[step as usize]);
     for export in global_exports {
         let (index, step) = locate_step(export.step);
+        let is_shared = topology.is_shared(ValueId::Step(export.step));
+        partitions[index].shared_steps.extend(is_shared.then_some(step));
         partitions[index].exports.push(Export { step, ..export });
     }
     for planned in plan {

@@ -287,6 +287,7 @@ impl Progress {
         if let Some(boundary) = &mut self.boundary {
             boundary.export_recomputed_values(&self.dependencies, &mut self.placement);
             boundary.demand_imports(&self.placement.partition.import_demands);
+            boundary.reroute_imports(&self.dependencies, &self.placement);
         }
     }
 

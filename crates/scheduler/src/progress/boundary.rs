@@ -3,10 +3,9 @@
 use super::dependencies::{Dependencies, StepError};
 use super::placement::Placement;
 use crate::partition::Exchange;
-use crate::{DemandLevel, Epoch, Import, OwnerEntry, Partition, PartitionIndex};
-use hashfold_model::{Evidence, Map, Outcome, StepIndex};
-use smallvec::SmallVec;
-use std::collections::BTreeMap;
+use crate::{Consumers, DemandLevel, Epoch, Import, OwnerEntry, Partition, PartitionIndex};
+use hashfold_model::{Evidence, Map, NodeList, Outcome, StepIndex};
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Bounds the chains of demands for lost values in which each was caused by the previous one.
 const MAX_DEMAND_DEPTH: u8 = 8;
@@ -17,6 +16,10 @@ struct ImportState {
     open_demand: Option<DemandLevel>,
     /// Its outcome or error came from a replaced owner, and the successor has not repeated it.
     is_unconfirmed: bool,
+    /// The nodes to which the exporter has been told to send the value.
+    routed_homes: NodeList,
+    /// The producer may have had other homes, so the value is forwarded when it settles.
+    is_rerouted: bool,
 }
 
 /// Step indexes are local, except in entries.
@@ -27,7 +30,8 @@ pub(super) struct Boundary {
     pub global_objects: Vec<u32>,
     global_steps: Vec<StepIndex>,
     imports: BTreeMap<StepIndex, ImportState>,
-    importers: Map<StepIndex, SmallVec<[PartitionIndex; 8]>>,
+    /// Their workers may have discarded a delivered value that the new owner still needs.
+    replaced_partitions: BTreeSet<PartitionIndex>,
     /// The global step whose error each failed import has.
     global_causes: Map<StepIndex, StepIndex>,
     /// The settled exports whose recomputation an importer waits for, with the depth of its demand.
@@ -37,14 +41,15 @@ pub(super) struct Boundary {
 impl Boundary {
     pub fn new(partition: &Partition, epochs: &[Epoch]) -> Self {
         let create_state = |import: &Import| {
-            let open_demand = import.has_planned_consumer.then_some(DemandLevel::Outcome);
-            let exporter = import.exporter;
-            (import.step, ImportState { exporter, open_demand, is_unconfirmed: false })
+            let state = ImportState {
+                exporter: import.exporter,
+                open_demand: (!import.homes.is_empty()).then_some(DemandLevel::Outcome),
+                is_unconfirmed: false,
+                routed_homes: import.homes.clone(),
+                is_rerouted: false,
+            };
+            (import.step, state)
         };
-        let mut importers: Map<_, SmallVec<_>> = Map::default();
-        for export in &partition.exports {
-            importers.entry(export.step).or_default().push(export.importer);
-        }
         Self {
             exchange: Exchange::new(partition.index, epochs),
             settled_import_count: 0,
@@ -52,7 +57,7 @@ impl Boundary {
             global_objects: partition.global_objects.clone(),
             global_steps: partition.global_steps.clone(),
             imports: partition.imports.iter().map(create_state).collect(),
-            importers,
+            replaced_partitions: BTreeSet::new(),
             global_causes: Map::default(),
             lost_exports: BTreeMap::new(),
         }
@@ -70,16 +75,22 @@ impl Boundary {
         self.imports.values().any(|import| import.is_unconfirmed)
     }
 
-    /// Answers the demands for `step`, if it is an export.
+    /// Answers the demands for `step`, if it is an export. `create_entry` is told whether the
+    /// importer's consumers were sent the value.
     fn notify_importers(
         &mut self,
         placement: &mut Placement,
         step: StepIndex,
-        create_entry: impl FnOnce(&Self) -> OwnerEntry,
+        create_entry: impl Fn(&Self, bool) -> OwnerEntry,
     ) {
-        let Some(importers) = self.importers.get(&step) else { return };
-        let entry = create_entry(self);
-        importers.iter().for_each(|importer| self.exchange.queue_entry(*importer, entry.clone()));
+        let Some(route) = placement.partition.export_routes.get_mut(&step) else { return };
+        for export in &route.exports {
+            let was_delivered = route.was_delivered
+                && !export.consumers.homes.is_empty()
+                && !self.replaced_partitions.contains(&export.importer);
+            self.exchange.queue_entry(export.importer, create_entry(self, was_delivered));
+        }
+        route.clear_consumers();
         placement.partition.export_demands.remove(&step);
         self.lost_exports.remove(&step);
     }
@@ -92,13 +103,14 @@ impl Boundary {
         step: StepIndex,
     ) {
         let state = &dependencies.steps[step];
-        self.notify_importers(placement, step, |boundary| OwnerEntry::Settled {
+        self.notify_importers(placement, step, |boundary, was_delivered| OwnerEntry::Settled {
             step: boundary.global_steps[step as usize],
             outcome: state.get_outcome().expect("a settled step has an outcome"),
             holders: state.find_value().map(|value| value.holders.clone()).unwrap_or_default(),
             executor: state.executor,
             diagnostic: (state.find_settled_failure())
                 .map_or_else(String::new, |_| dependencies.get_diagnostic(step).to_owned()),
+            was_delivered,
         });
     }
 
@@ -110,7 +122,7 @@ impl Boundary {
         step: StepIndex,
     ) {
         let cause = dependencies.steps[step].cause.expect("a blocked step has a cause");
-        self.notify_importers(placement, step, |boundary| OwnerEntry::Failed {
+        self.notify_importers(placement, step, |boundary, _| OwnerEntry::Failed {
             step: boundary.global_steps[step as usize],
             cause: boundary.get_global_cause(cause),
             error: dependencies.steps.errors[&cause].clone(),
@@ -123,7 +135,7 @@ impl Boundary {
         dependencies: &mut Dependencies,
         placement: &mut Placement,
     ) {
-        let mut steps = Vec::from_iter(self.importers.keys().copied());
+        let mut steps = Vec::from_iter(placement.partition.export_routes.keys().copied());
         steps.sort_unstable();
         for step in steps {
             let is_demanded = placement.partition.export_demands.contains_key(&step);
@@ -170,6 +182,23 @@ impl Boundary {
         }
     }
 
+    /// Tells the exporters of the imports that the last plan needed about their consumers' new homes.
+    pub fn reroute_imports(&mut self, dependencies: &Dependencies, placement: &Placement) {
+        let find_home = |step: &_| Some((*step, placement.dispatcher.find_worker(*step)?));
+        for (step, _) in &placement.partition.import_demands {
+            let import = self.imports.get_mut(step).expect("`step` is an import");
+            let consumers = dependencies.topology.get_consumers(*step).iter().filter_map(find_home);
+            let is_routed = consumers.clone().all(|(_, home)| import.routed_homes.contains(&home));
+            if is_routed || dependencies.steps[*step].find_available_value().is_some() {
+                continue;
+            }
+            let consumers = Consumers::new(&dependencies.graph, consumers);
+            (import.routed_homes, import.is_rerouted) = (consumers.homes.clone(), true);
+            let step = self.global_steps[*step as usize];
+            self.exchange.queue_entry(import.exporter, OwnerEntry::Reroute { step, consumers });
+        }
+    }
+
     /// Only the exporter of the import `step` knows its resolved key, and writes its records.
     pub fn forward_disagreement(
         &mut self,
@@ -187,19 +216,23 @@ impl Boundary {
     pub fn advance_epoch(
         &mut self,
         dependencies: &Dependencies,
+        placement: &Placement,
         partition: PartitionIndex,
         epoch: Epoch,
     ) {
         if !self.exchange.advance_epoch(partition, epoch) {
             return;
         }
+        self.replaced_partitions.insert(partition);
         let mut demands = Vec::new();
         for (step, import) in self.imports.iter_mut().filter(|(_, i)| i.exporter == partition) {
             import.is_unconfirmed = dependencies.steps[*step].is_closed();
+            (import.routed_homes, import.is_rerouted) = (NodeList::new(), true);
             let confirmation = import.is_unconfirmed.then_some(DemandLevel::Outcome);
             demands.extend(import.open_demand.take().or(confirmation).map(|level| (*step, level)));
         }
         self.demand_imports(&demands);
+        self.reroute_imports(dependencies, placement);
     }
 
     /// Ignores an entry about a step that is not imported from, or exported to, `sender`.
@@ -213,25 +246,34 @@ impl Boundary {
         let (OwnerEntry::Settled { step, .. }
         | OwnerEntry::Failed { step, .. }
         | OwnerEntry::Demand { step, .. }
+        | OwnerEntry::Reroute { step, .. }
         | OwnerEntry::Disagreement { step, .. }) = entry;
         let Ok(step) = self.global_steps.binary_search(&step).map(|index| index as StepIndex)
         else {
             return;
         };
-        let is_export = self.importers.get(&step).is_some_and(|list| list.contains(&sender));
+        let route = placement.partition.export_routes.get_mut(&step);
+        let export =
+            route.and_then(|route| route.exports.iter_mut().find(|e| e.importer == sender));
+        let is_export = export.is_some();
         let import = self.imports.get_mut(&step).filter(|import| import.exporter == sender);
         match (entry, import) {
-            (OwnerEntry::Settled { outcome, holders, executor, diagnostic, .. }, Some(import)) => {
-                match dependencies.apply_import(step, (outcome, holders), executor, &diagnostic) {
-                    Ok(()) => {
-                        (import.open_demand, import.is_unconfirmed) = (None, false);
-                        if let Outcome::Value(_) = outcome {
-                            placement.announce_value(dependencies, step, false);
-                        }
+            (
+                OwnerEntry::Settled {
+                    outcome, holders, executor, diagnostic, was_delivered, ..
+                },
+                Some(import),
+            ) => match dependencies.apply_import(step, (outcome, holders), executor, &diagnostic) {
+                Ok(()) => {
+                    (import.open_demand, import.is_unconfirmed) = (None, false);
+                    import.routed_homes.clear();
+                    if let Outcome::Value(_) = outcome {
+                        let was_delivered = was_delivered && !import.is_rerouted;
+                        placement.announce_value(dependencies, step, was_delivered);
                     }
-                    Err(known) => self.forward_disagreement(step, None, known),
                 }
-            }
+                Err(known) => self.forward_disagreement(step, None, known),
+            },
             (OwnerEntry::Failed { cause, error, .. }, Some(import)) => {
                 import.open_demand = None;
                 // Only a fault invalidates the consumers that have used a settled import.
@@ -244,6 +286,16 @@ impl Boundary {
             }
             (OwnerEntry::Demand { level, depth, .. }, _) if is_export => {
                 self.apply_demand(dependencies, placement, step, (level, depth))
+            }
+            (OwnerEntry::Reroute { consumers, .. }, _) => {
+                if let Some(export) = export
+                    && dependencies.steps[step].find_available_value().is_none()
+                {
+                    export.consumers = consumers;
+                    if let Some(node) = placement.dispatcher.find_worker(step) {
+                        placement.dispatcher.open_outbox(node).rerouted.push(step);
+                    }
+                }
             }
             (OwnerEntry::Disagreement { key_prefix, evidence, .. }, _)
                 if is_export

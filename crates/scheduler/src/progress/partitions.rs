@@ -41,19 +41,24 @@ impl Progress {
         run
     }
 
-    /// Takes the plan of `partition`.
+    /// Takes the plan and the exports of `partition`.
     pub(super) fn open_boundary(&mut self, partition: &mut Partition, epochs: &[Epoch]) {
         self.boundary = Some(Box::new(Boundary::new(partition, epochs)));
-        let Partition { imports, exports, plan, .. } = partition;
+        let Partition { imports, exports, shared_steps, plan, .. } = partition;
         imports.iter().for_each(|import| self.dependencies.steps[import.step].role = Role::Import);
         let placement = &mut self.placement.partition;
         placement.root_plan = std::mem::take(plan);
         let exported_steps = exports.iter().map(|export| export.step);
         placement.boundary_steps =
             imports.iter().map(|import| import.step).chain(exported_steps).collect();
-        placement.export_demands = (exports.iter().filter(|export| export.has_planned_consumer))
-            .map(|export| (export.step, DemandLevel::Outcome))
-            .collect();
+        placement.export_demands =
+            (exports.iter().filter(|export| !export.consumers.homes.is_empty()))
+                .map(|export| (export.step, DemandLevel::Outcome))
+                .collect();
+        placement.shared_steps = shared_steps.drain(..).collect();
+        for export in exports.drain(..) {
+            placement.export_routes.entry(export.step).or_default().exports.push(export);
+        }
     }
 
     pub(super) fn boundary(&self) -> &Boundary {
@@ -94,7 +99,7 @@ impl Progress {
     /// The root has replaced the owner of `partition`. An epoch that is not new changes nothing.
     pub fn advance_epoch(&mut self, partition: PartitionIndex, epoch: Epoch) {
         let boundary = self.boundary.as_mut().expect(NO_PARTITION);
-        boundary.advance_epoch(&self.dependencies, partition, epoch);
+        boundary.advance_epoch(&self.dependencies, &self.placement, partition, epoch);
     }
 
     /// Translates the `cause` of a resolution to the step of the whole graph that has the error.

@@ -17,7 +17,7 @@ mod tests;
 mod values;
 
 use crate::{
-    Assignment, Binding, ExecutionMode, KnownValue, RunContext, RunId, ShippedOperation,
+    Assignment, Binding, ExecutionMode, KnownValue, Route, RunContext, RunId, ShippedOperation,
     StepReport, StepRequest, ValueId, WorkerStatus,
 };
 use balancing::Balancer;
@@ -99,13 +99,12 @@ pub struct Task<D: QueueData> {
     pub continuation: Option<Box<D::Continuation>>,
 }
 
-/// A value for the consumers on other nodes.
+/// A value for the consumers on other nodes, and for those of other partitions on any node.
 pub struct Delivery<D: QueueData> {
     pub run: RunId,
     pub attachment: D::Run,
-    pub destinations: NodeList,
+    pub route: Route,
     pub value: KnownValue,
-    pub pushes_bytes: bool,
     pub hold: Option<D::Hold>,
 }
 

@@ -4,7 +4,8 @@ use super::fetching::Locality;
 use super::values::SlotIndex;
 use super::{Account, Arrival, Queue, QueueData, RunEditor, Task, Ticket};
 use crate::{
-    AssignedStep, Binding, ExecutionMode, KnownValue, MissingInput, StepReport, StepResult, ValueId,
+    AssignedStep, Binding, ExecutionMode, KnownValue, MissingInput, Route, StepReport, StepResult,
+    ValueId,
 };
 use hashfold_model::{
     CHUNK_BYTES, Edge, Handle, Hash, Kind, Limits, Location, NodeList, Operation, Set, StepIndex,
@@ -234,6 +235,7 @@ impl<D: QueueData> RunEditor<'_, D> {
         {
             known.assigned.binding = known.assigned.binding.max(assigned.binding);
             known.assigned.destinations = assigned.destinations;
+            known.assigned.exports = assigned.exports;
             known.assigned.pushes_bytes = assigned.pushes_bytes;
             // A further handover would give the step the binding of its next assignment.
             if !known.assigned.binding.allows_handover() {
@@ -329,13 +331,16 @@ impl<D: QueueData> RunEditor<'_, D> {
         let (id, is_shared, key_prefix) = (slot.id, slot.is_shared, Some(key_prefix));
         let local_node = self.shared.options.local_node;
         let mut readers = NodeList::new();
-        let remote_count = assigned.destinations.iter().filter(|node| **node != local_node).count();
-        slot.is_exclusive = remote_count == 0;
-        if remote_count > 0 {
-            let is_reader = |node: &&u32| assigned.pushes_bytes && **node != local_node;
-            readers.extend(assigned.destinations.iter().filter(is_reader).copied());
+        slot.is_exclusive = assigned.exports.is_empty()
+            && assigned.destinations.iter().all(|node| *node == local_node);
+        if !slot.is_exclusive {
+            let AssignedStep { destinations, exports, pushes_bytes, .. } = assigned;
+            let nodes =
+                destinations.iter().copied().chain(exports.iter().map(|export| export.node));
+            readers.extend(nodes.filter(|node| pushes_bytes && *node != local_node));
+            readers.dedup();
             let location = location.clone();
-            let is_exclusive = assigned.destinations.len() == 1;
+            let is_exclusive = destinations.len() + exports.len() == 1;
             let value = KnownValue {
                 id,
                 location,
@@ -346,7 +351,7 @@ impl<D: QueueData> RunEditor<'_, D> {
                 loan: None,
             };
             let hold = arrival.hold.clone();
-            self.deliver_value(value, hold, assigned.destinations, assigned.pushes_bytes);
+            self.deliver_value(value, hold, Route { step, destinations, exports, pushes_bytes });
         }
         if is_usable {
             self.run.values[output].key_prefix = key_prefix;

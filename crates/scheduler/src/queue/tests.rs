@@ -51,6 +51,7 @@ fn create_assignment(inputs: &[&[Edge]], mut values: Vec<KnownValue>) -> Assignm
             edges: [&[MODULE], *inputs].concat().into(),
             computation: None,
             destinations: NodeList::new(),
+            exports: Box::default(),
             pushes_bytes: true,
             is_shared: false,
             is_output: false,
@@ -257,7 +258,7 @@ fn a_step_behind_one_of_unknown_length_moves_with_the_successors_that_need_nothi
     idle.run_next_step();
     let step = idle.start_step().unwrap();
     idle.finish_step(step);
-    assert_eq!(idle.poll_effects().deliveries[0].destinations[..], [0]);
+    assert_eq!(idle.poll_effects().deliveries[0].route.destinations[..], [0]);
     busy.finish_step(0);
     assert_eq!(busy.start_step(), None);
 }

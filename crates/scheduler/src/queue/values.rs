@@ -3,7 +3,7 @@
 use super::fetching::{Locality, Reservation};
 use super::{Delivery, QueueData, RunEditor};
 use crate::{Binding, KnownValue, Route, StepResult, ValueId};
-use hashfold_model::{Location, Map, NodeList, StepIndex};
+use hashfold_model::{Location, Map, StepIndex};
 use smallvec::SmallVec;
 use std::ops::{Index, IndexMut};
 use std::time::Duration;
@@ -263,28 +263,22 @@ impl<D: QueueData> RunEditor<'_, D> {
     pub fn add_route(&mut self, route: Route) {
         if let Some(queued) = self.run.steps.get_mut(&route.step) {
             queued.assigned.destinations = route.destinations;
+            queued.assigned.exports = route.exports;
             queued.assigned.pushes_bytes = route.pushes_bytes;
         } else if let Some(slot) = self.run.values.find_slot(ValueId::Step(route.step))
             && let slot = &self.run.values[slot]
             && let Some(value) = slot.describe().filter(|value| value.key_prefix.is_some())
         {
-            self.deliver_value(value, slot.hold.clone(), route.destinations, route.pushes_bytes);
+            self.deliver_value(value, slot.hold.clone(), route);
         }
     }
 
-    pub fn deliver_value(
-        &mut self,
-        value: KnownValue,
-        hold: Option<D::Hold>,
-        mut destinations: NodeList,
-        pushes_bytes: bool,
-    ) {
-        destinations.retain(|node| *node != self.shared.options.local_node);
-        if let Some((_, attachment)) = self.run.header.as_ref().filter(|_| !destinations.is_empty())
-        {
+    pub fn deliver_value(&mut self, value: KnownValue, hold: Option<D::Hold>, mut route: Route) {
+        route.destinations.retain(|node| *node != self.shared.options.local_node);
+        let has_receiver = !route.destinations.is_empty() || !route.exports.is_empty();
+        if let Some((_, attachment)) = self.run.header.as_ref().filter(|_| has_receiver) {
             let (run, attachment) = (self.id, attachment.clone());
-            let delivery = Delivery { run, attachment, destinations, value, pushes_bytes, hold };
-            self.shared.effects.deliveries.push(delivery);
+            self.shared.effects.deliveries.push(Delivery { run, attachment, route, value, hold });
         }
     }
 }

@@ -1,13 +1,36 @@
 //! What placement knows of the other partitions. It is empty in a run of a whole graph.
 
-use crate::{DemandLevel, Plan, PlannedStep, ValueId, WorkerCapacity};
-use hashfold_model::{Set, StepIndex};
+use crate::{
+    Consumers, DemandLevel, Export, ExportDestination, Plan, PlannedStep, Route, ValueId,
+    WorkerCapacity,
+};
+use hashfold_model::{Map, Set, StepIndex};
 use std::collections::BTreeMap;
+
+/// Where the value of an export goes.
+#[derive(Default)]
+pub(crate) struct ExportRoute {
+    /// One for each importer.
+    pub exports: Vec<Export>,
+    /// The step's outcome came from a worker that had the route.
+    pub was_delivered: bool,
+}
+
+impl ExportRoute {
+    /// A recomputed value goes only to the consumers that are assigned again.
+    pub fn clear_consumers(&mut self) {
+        self.was_delivered = false;
+        self.exports.iter_mut().for_each(|export| export.consumers = Consumers::default());
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct PartitionPlacement {
     /// The imports and exports, whose values have consumers outside the local topology.
     pub boundary_steps: Set<StepIndex>,
+    /// Those of them that have many consumers in the whole graph.
+    pub shared_steps: Set<StepIndex>,
+    pub export_routes: Map<StepIndex, ExportRoute>,
     /// The root's plan, until the first plan here.
     pub root_plan: Vec<PlannedStep>,
     /// What other partitions wait for.
@@ -27,6 +50,25 @@ impl PartitionPlacement {
     #[inline(never)]
     fn is_boundary_step(&self, step: StepIndex) -> bool {
         self.boundary_steps.contains(&step)
+    }
+
+    #[inline]
+    pub fn is_shared_value(&self, value: ValueId) -> bool {
+        !self.shared_steps.is_empty()
+            && matches!(value, ValueId::Step(step) if self.shared_steps.contains(&step))
+    }
+
+    /// Adds the consumers in other partitions.
+    #[inline]
+    pub fn add_exports(&self, route: &mut Route) {
+        let Some(ExportRoute { exports, .. }) = self.export_routes.get(&route.step) else { return };
+        let mut destinations = Vec::new();
+        for &Export { importer: partition, import_step: step, ref consumers, .. } in exports {
+            let homes = consumers.homes.iter();
+            destinations.extend(homes.map(|&node| ExportDestination { node, partition, step }));
+            route.pushes_bytes |= consumers.reads_bytes;
+        }
+        route.exports = destinations.into();
     }
 
     /// `None` unless the root has given each of `steps` a home among `workers`, which are sorted.

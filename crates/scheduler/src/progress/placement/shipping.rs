@@ -6,10 +6,10 @@ use crate::messages::EDGE_BYTES;
 use crate::progress::dependencies::Dependencies;
 use crate::progress::verification::{CheckPurpose, Verification};
 use crate::{
-    AbortReason, AssignedStep, Assignment, ExecutionMode, KnownValue, Refusal, Route,
+    AbortReason, AssignedStep, Assignment, Consumers, ExecutionMode, KnownValue, Refusal, Route,
     ShippedOperation, ValueId, WorkerStatus,
 };
-use hashfold_model::{Edge, NodeIndex, NodeList, Operation, Set, StepIndex};
+use hashfold_model::{Edge, NodeIndex, Operation, Set, StepIndex};
 
 /// With its literals and routes, an assignment must fit in one message of the transport.
 const MAX_ASSIGNMENT_BYTES: u64 = 1000 << 20;
@@ -29,6 +29,9 @@ impl Placement {
         step: StepIndex,
         is_assignee: bool,
     ) {
+        if let Some(route) = self.partition.export_routes.get_mut(&step) {
+            route.was_delivered = is_assignee;
+        }
         if is_assignee && self.plan_count <= 1 {
             return;
         }
@@ -156,7 +159,7 @@ impl Placement {
     ) -> AssignedStep {
         let (state, mode) =
             (&dependencies.steps[step], self.choose_mode(dependencies, verification, step));
-        let Route { destinations, pushes_bytes, .. } = self.find_route(dependencies, step);
+        let Route { destinations, exports, pushes_bytes, .. } = self.find_route(dependencies, step);
         let attempt = self.attempts.get(step);
         let has_demands = dependencies.graph.iterate_demands(step).next().is_some();
         AssignedStep {
@@ -168,8 +171,9 @@ impl Placement {
             edges: smallvec::SmallVec::from_slice(dependencies.graph.get_edges(step)),
             computation: has_demands.then(|| dependencies.hashes[step as usize]),
             destinations,
+            exports,
             pushes_bytes,
-            is_shared: dependencies.topology.is_shared(ValueId::Step(step)),
+            is_shared: self.is_shared(dependencies, ValueId::Step(step)),
             is_output: state.is_output(),
             is_returned: dependencies.context.is_described()
                 && !dependencies.context.is_check
@@ -197,7 +201,7 @@ impl Placement {
         let [consumer] = dependencies.topology.get_consumers(step) else { return false };
         let is_stable = |edge: &Edge| match ValueId::from_edge(*edge) {
             Some(ValueId::Step(input)) if input == step => edge.is_readable(),
-            Some(value) => dependencies.topology.is_shared(value),
+            Some(value) => self.is_shared(dependencies, value),
             None => false,
         };
         !dependencies.steps[step].is_output()
@@ -210,21 +214,21 @@ impl Placement {
                 || dependencies.graph.get_edges(*consumer)[1..].iter().all(is_stable))
     }
 
+    #[inline]
+    fn is_shared(&self, dependencies: &Dependencies, value: ValueId) -> bool {
+        dependencies.topology.is_shared(value) || self.partition.is_shared_value(value)
+    }
+
     fn find_route(&self, dependencies: &Dependencies, step: StepIndex) -> Route {
-        let mut route = Route { step, destinations: NodeList::new(), pushes_bytes: false };
+        let mut route = Route { step, ..Route::default() };
         if dependencies.steps[step].find_available_value().is_some() {
             return route;
         }
-        for consumer in dependencies.topology.get_consumers(step) {
-            let Some(worker) = self.dispatcher.find_worker(*consumer) else { continue };
-            if route.destinations.last() != Some(&worker) {
-                route.destinations.push(worker);
-            }
-            // Only an application reads bytes, and its procedure is its one certainly readable edge.
-            route.pushes_bytes |= dependencies.graph.get_edges(*consumer)[0].is_readable();
-        }
-        route.destinations.sort_unstable();
-        route.destinations.dedup();
+        let find_home = |consumer: &_| Some((*consumer, self.dispatcher.find_worker(*consumer)?));
+        let consumers = dependencies.topology.get_consumers(step).iter().filter_map(find_home);
+        Consumers { homes: route.destinations, reads_bytes: route.pushes_bytes } =
+            Consumers::new(&dependencies.graph, consumers);
+        self.partition.add_exports(&mut route);
         route
     }
 
@@ -272,7 +276,7 @@ impl AssignmentBuilder {
             ValueId::Object(_) | ValueId::Step(_) => None,
         };
         self.inlined_bytes += bytes.as_ref().map_or(0, |bytes| bytes.len());
-        let (location, is_shared) = (location.clone(), dependencies.topology.is_shared(id));
+        let (location, is_shared) = (location.clone(), placement.is_shared(dependencies, id));
         let is_exclusive = dependencies.topology.count_consumers(id) == 1
             && !placement.partition.is_boundary_value(id);
         let value = KnownValue {

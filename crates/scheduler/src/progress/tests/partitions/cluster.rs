@@ -147,7 +147,7 @@ impl Cluster {
             }
             for route in assignment.routes {
                 if let Some(assigned) = assigned_steps.get_mut(&(node, route.step)) {
-                    assigned.destinations = route.destinations;
+                    (assigned.destinations, assigned.exports) = (route.destinations, route.exports);
                 }
             }
             run.handle_assignment_reply(node, Ok(WorkerStatus::default()));
@@ -166,7 +166,7 @@ impl Cluster {
             return false;
         }
         let (node, step, key) = ready_steps[self.random.random_range(0..ready_steps.len())];
-        let AssignedStep { binding, destinations, mode, .. } =
+        let AssignedStep { binding, destinations, exports, mode, .. } =
             assigned_steps.remove(&(node, step)).unwrap();
         let is_evicted =
             |input: &StepIndex| !self.cached_values.contains(&known_values[&(node, *input)]);
@@ -217,7 +217,15 @@ impl Cluster {
                 diagnostic: format!("log of {key}"),
             })
         };
+        let value = match &result {
+            StepResult::Finished(finished) => finished.outcome.get_value(),
+            _ => None,
+        };
         run.report_step(node, (step, binding), result);
+        for ExportDestination { node, partition, step } in exports {
+            let known_values = &mut self.owners[usize::from(partition)].known_values;
+            known_values.extend(value.map(|value| ((node, step), value.hash)));
+        }
         true
     }
 

@@ -59,6 +59,40 @@ fn run_with_a_budget_is_not_split() {
 }
 
 #[test]
+fn values_cross_partitions_before_any_entry() {
+    let mut cluster = start_chain(4);
+    (0..4).for_each(|index| _ = cluster.drive_owner(index));
+    assert_eq!(cluster.executions.len(), 4);
+    cluster.drive_until_idle();
+    assert_eq!(cluster.executions.len(), 4);
+}
+
+#[test]
+fn delivered_import_is_not_forwarded_when_it_settles() {
+    let mut cluster = start_chain(2);
+    cluster.drive_owner(1);
+    cluster.drive_owner(0);
+    cluster.deliver_message();
+    let (run, import) = (&mut cluster.owners[1].run, 0);
+    assert!(run.find_value(import).is_some() && run.poll_assignment().is_none());
+}
+
+#[test]
+fn export_follows_a_consumer_that_is_planned_again() {
+    let mut cluster = start_chain(2);
+    cluster.drive_owner(1);
+    let run = &mut cluster.owners[1].run;
+    let (mut workers, lost_worker) = (create_workers(WORKER_COUNT), run.get_assignee(1));
+    workers.retain(|worker| worker.node != lost_worker);
+    run.set_workers(workers);
+    cluster.drive_owner(1);
+    assert!(matches!(cluster.messages[0].entries[..], [OwnerEntry::Reroute { .. }]));
+    cluster.deliver_message();
+    (0..2).for_each(|index| _ = cluster.drive_owner(index));
+    assert_eq!(cluster.executions.len(), 2);
+}
+
+#[test]
 fn job_without_losses_sends_one_entry_for_each_import() {
     let seals = finish_chain(3).collect_seals(&BTreeSet::new());
     let queued_counts = Vec::from_iter(seals.into_iter().map(|seal| seal.queued_counts));
