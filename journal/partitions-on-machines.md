@@ -1,0 +1,11 @@
+# Partitions on machines
+
+## Questions
+
+Local nodes share cores, have no latency, and pay almost nothing for a packet. So only machines answer these questions:
+
+1. On 240 one-core machines, what do fewer messages and partitions each gain for `audit`, against c489607?
+2. Where does the remaining time go: the serial start, the workers, the owners or the tail?
+3. What does an upload wait for, once it no longer packs?
+
+The cluster has 240 machines because the targets and the earlier profile are for that size.
