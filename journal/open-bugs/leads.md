@@ -71,8 +71,3 @@ fail; and churn and single cut links in clusters of over 128 nodes.
   verified for each that three nodes were unrepaired. The checkers accept any declared waiver in a run with such an outage.
 - `promises_hold_while_every_disk_is_replaced_by_the_runbook` failed once at a load average near 400 on 32 cores. Its audit passed its
   deadline before every step was answered, so no exact bill was compared. It had no wrong answer. The delay was not traced.
-- `a_node_that_corrupts_outputs_is_detected` failed in a run of `.ci/run` on `b724004`: a tenant still stored 14,768 bytes two minutes
-  after it had removed everything. The failure is intermittent, and its cause and first commit are unknown. A review's write that
-  races with the release is a guess.
-  It failed in 2 of 11 runs there, in none of 11 on `a290909`, and not in single runs on `306a08e` and `79282f0`. The commits from
-  `79282f0` to `bd623a7` were reverted for a while. `6215b71` and `9917c23` changed retention after `a290909`.

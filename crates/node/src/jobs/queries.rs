@@ -97,7 +97,7 @@ impl Jobs {
                 recovered => stored = recovered,
             }
         }
-        let StoredReport { usage, timeline, mut outputs, failure_kinds } = stored?;
+        let StoredReport { usage, timeline, mut outputs, failure_kinds, .. } = stored?;
         self.reviewer.apply_doubts(tenant, Some(job), &mut outputs).await?;
         let usage = self.complete_usage(&entry, usage)?;
         Ok(JobReport {

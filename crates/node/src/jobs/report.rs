@@ -155,7 +155,8 @@ pub(super) fn build_report(
         .filter(|(_, answer)| matches!(answer.status, AnswerStatus::Failed(_)))
         .map(|(step, answer)| (answer.computation, classify_failure(progress, *step)))
         .collect();
-    StoredReport { usage: list_usage(progress), timeline, outputs, failure_kinds }
+    let (usage, is_from_later_run) = (list_usage(progress), live.has_earlier_run());
+    StoredReport { usage, timeline, outputs, failure_kinds, is_from_later_run }
 }
 
 fn classify_failure(progress: &Progress, output: StepIndex) -> FailureKind {

@@ -71,6 +71,10 @@ impl NodeTotals {
 }
 
 impl LiveJob {
+    pub fn has_earlier_run(&self) -> bool {
+        self.history.lock().start_us.is_some()
+    }
+
     /// The timeline of the job's whole life.
     pub fn build_timeline(&self) -> Timeline {
         let (history, current) = (self.history.lock(), self.status.lock().timeline.clone());

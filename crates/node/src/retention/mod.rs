@@ -5,6 +5,7 @@
 //! objects to roots, which is built in the background, so that a removal reads few roots.
 //! `tests/retention_model.rs` checks the protocol.
 
+mod abandoned;
 mod decision;
 mod evaluations;
 mod guard;
@@ -73,6 +74,7 @@ impl Retention {
             worker: worker.clone(),
             index_locks: IndexLocks::default(),
         });
+        retention.register_listing_handler();
         retention.start_retention_tasks();
         retention
     }

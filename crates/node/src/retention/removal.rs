@@ -113,7 +113,7 @@ impl Retention {
         // An unindexed root only makes the search longer.
         self.index_roots(tenant).await.log_error("index the roots");
         let (mut removed_bytes, mut result) = (0, Ok(()));
-        let mut groups = Vec::new();
+        let (mut groups, mut needs_sweep) = (Vec::new(), false);
         for jobs in jobs.chunks(MAX_GROUP_ROOT_COUNT).rev() {
             let mut entries = Vec::new();
             for job in jobs {
@@ -125,6 +125,7 @@ impl Retention {
             result = self.add_descendants(tenant, &mut entries).await.and(result);
             let mut objects = Vec::new();
             for entry in &entries {
+                needs_sweep = needs_sweep || self.may_have_abandoned_outputs(entry).await;
                 match self.list_released_objects(entry).await {
                     Ok(listed) => objects.extend(listed),
                     Err(error) => result = Err(error),
@@ -163,6 +164,10 @@ impl Retention {
             let released_count = entries.len();
             result = self.add_descendants(tenant, &mut entries).await.and(result);
             groups.extend(Some(entries.split_off(released_count)).filter(|late| !late.is_empty()));
+        }
+        if needs_sweep && result.is_ok() {
+            let sweeping = self.sweep_tenant(tenant);
+            removed_bytes += sweeping.await.log_error("remove abandoned outputs").unwrap_or(0);
         }
         result.map(|()| removed_bytes).map_err(|error| {
             create_unavailable_error(format!(

@@ -142,34 +142,46 @@ impl Retention {
             .is_some_and(|l| !l.was_lost(position) && !l.is_unreachable(position))
     }
 
-    /// Counts the successive sweeps in which no retained root seemed to need each object of the local
-    /// records, and reports those that have been unused for long enough.
-    async fn sweep_grants(
+    /// Visits each grant in the local records that no retained root seems to need.
+    pub(super) async fn scan_unused_objects(
         &self,
-        previous_counts: &Candidates<u32>,
-    ) -> Result<Candidates<u32>, JobError> {
+        page_delay: Duration,
+        mut visit: impl FnMut(GrantedObject),
+    ) -> Result<(), JobError> {
         let mut cache = PinCache { retention: self, pins: Map::default() };
-        let (mut counts, mut due_objects) = (Candidates::new(), Candidates::new());
         let mut next_hash = Some(Hash::default());
         while let Some(start) = next_hash {
             let page = self.replication.scan_held_objects(start).await;
             let objects;
             (objects, next_hash) = page.map_err(super::create_unavailable_error)?;
             for object in objects {
-                if cache.is_accounted_for(&object)? {
-                    continue;
+                if !cache.is_accounted_for(&object)? {
+                    visit(object);
                 }
-                let (tenant, hash) = (object.get_grant().tenant, object.hash);
-                let previous_count = previous_counts.get(&tenant).and_then(|c| c.get(&hash));
-                let count = previous_count.map_or(1, |count| count + 1);
-                let is_input = object.state == GrantState::Input;
-                if count > if is_input { UNUSED_INPUT_SWEEP_COUNT } else { 1 } {
-                    add_candidate(&mut due_objects, tenant, hash, is_input);
-                }
-                add_candidate(&mut counts, tenant, hash, count);
             }
-            sleep(PAGE_DELAY).await;
+            sleep(page_delay).await;
         }
+        Ok(())
+    }
+
+    /// Counts the successive sweeps in which no retained root seemed to need each object of the local
+    /// records, and reports those that have been unused for long enough.
+    async fn sweep_grants(
+        &self,
+        previous_counts: &Candidates<u32>,
+    ) -> Result<Candidates<u32>, JobError> {
+        let (mut counts, mut due_objects) = (Candidates::new(), Candidates::new());
+        let count_object = |object: GrantedObject| {
+            let (tenant, hash) = (object.get_grant().tenant, object.hash);
+            let previous_count = previous_counts.get(&tenant).and_then(|c| c.get(&hash));
+            let count = previous_count.map_or(1, |count| count + 1);
+            let is_input = object.state == GrantState::Input;
+            if count > if is_input { UNUSED_INPUT_SWEEP_COUNT } else { 1 } {
+                add_candidate(&mut due_objects, tenant, hash, is_input);
+            }
+            add_candidate(&mut counts, tenant, hash, count);
+        };
+        self.scan_unused_objects(PAGE_DELAY, count_object).await?;
         for (tenant, objects) in due_objects {
             if let Some(node) = select_maintainer(&self.get_view(), tenant) {
                 let request = ReportUnusedObjects { tenant, objects: Vec::from_iter(objects) };

@@ -41,6 +41,8 @@ pub(crate) struct StoredReport {
     pub timeline: Timeline,
     pub outputs: Vec<Answer>,
     pub failure_kinds: FailureKinds,
+    /// An earlier run of the job was abandoned.
+    pub is_from_later_run: bool,
 }
 
 impl StoredReport {
@@ -73,7 +75,7 @@ fn migrate_version_1(
         Some((answer.computation, kind))
     };
     let failure_kinds = outputs.iter().filter_map(classify_failure).collect();
-    StoredReport { usage, timeline, outputs, failure_kinds }
+    StoredReport { usage, timeline, outputs, failure_kinds, is_from_later_run: false }
 }
 
 #[cfg(test)]

@@ -68,7 +68,7 @@ pub async fn wait_until(is_done: impl Fn() -> bool) {
     }
 }
 
-async fn add_suspect(cluster: &Cluster, node: NodeIndex) {
+pub async fn add_suspect(cluster: &Cluster, node: NodeIndex) {
     let command = Command::Review(ReviewCommand::AddSuspect((node, 0)));
     cluster.get_gateway().control().propose(command).await.unwrap();
 }

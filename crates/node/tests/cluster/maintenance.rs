@@ -15,7 +15,7 @@ use tokio::time::{sleep, timeout};
 
 const WAIT_TIMEOUT: Duration = Duration::from_secs(600);
 
-async fn wait_until(description: &str, is_true: impl AsyncFn() -> bool) {
+pub async fn wait_until(description: &str, is_true: impl AsyncFn() -> bool) {
     let polling = async {
         while !is_true().await {
             sleep(Duration::from_millis(100)).await;

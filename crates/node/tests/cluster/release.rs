@@ -1,5 +1,6 @@
 //! Releasing and expiring jobs, and the pins that make that cheap.
 
+mod abandoned_outputs;
 mod late_writes;
 mod scope;
 
