@@ -71,3 +71,5 @@ fail; and churn and single cut links in clusters of over 128 nodes.
   verified for each that three nodes were unrepaired. The checkers accept any declared waiver in a run with such an outage.
 - `promises_hold_while_every_disk_is_replaced_by_the_runbook` failed once at a load average near 400 on 32 cores. Its audit passed its
   deadline before every step was answered, so no exact bill was compared. It had no wrong answer. The delay was not traced.
+- The simulation's `check_suspect_results` lists the retained results once, so it fails if a job then expires and a node becomes suspect
+  (seed 42010902 on `bb58cb4`). It should skip a result that is no longer retained, as `check_reruns` does.

@@ -200,13 +200,14 @@ impl GatewayState {
         })
     }
 
-    /// Returns the job's report as soon as it reaches `milestone`, or else its status at the timeout.
+    /// Returns the job's `report` as soon as it reaches `milestone`, or else its status at the timeout.
     async fn poll_job(
         &self,
         tenant: TenantId,
         (visible_id, job): (JobId, JobId),
         milestone: Milestone,
         timeout_ms: Option<u64>,
+        report: impl Future<Output = Result<node::JobReport, JobError>>,
     ) -> Result<JobReport, JobError> {
         let duration =
             Duration::from_millis(timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS).min(MAX_TIMEOUT_MS));
@@ -219,9 +220,7 @@ impl GatewayState {
             timeout(duration, self.node.jobs.wait_until_accepted(tenant, job))
                 .await
                 .unwrap_or(Ok(()))?;
-        } else if let Ok(report) =
-            timeout(duration, self.node.jobs.wait_for_report(tenant, job)).await
-        {
+        } else if let Ok(report) = timeout(duration, report).await {
             return report.map(convert_report);
         }
         let status = self.node.jobs.get_job_status(tenant, job).await?;
@@ -346,7 +345,8 @@ async fn submit_job(
         }
     };
     drop((submission, description));
-    let report = gateway.poll_job(caller.tenant, (job, stored_id), milestone, timeout_ms);
+    let report = gateway.node.jobs.wait_for_submitted_job(caller.tenant, stored_id);
+    let report = gateway.poll_job(caller.tenant, (job, stored_id), milestone, timeout_ms, report);
     let response = create_report_response(formats, &report.await.map_err(convert_error(job))?);
     Ok(if execute_twice { mark_single_node_check(&gateway, response) } else { response })
 }
@@ -396,7 +396,8 @@ async fn get_job_report(
 ) -> Result<Response> {
     let (_, stored_id) = gateway.resolve_job(caller, job).await?;
     let milestone = wait.unwrap_or(Milestone::Finished);
-    let report = gateway.poll_job(caller.tenant, (job, stored_id), milestone, timeout_ms);
+    let report = gateway.node.jobs.wait_for_report(caller.tenant, stored_id);
+    let report = gateway.poll_job(caller.tenant, (job, stored_id), milestone, timeout_ms, report);
     Ok(create_report_response(formats, &report.await.map_err(convert_error(job))?))
 }
 

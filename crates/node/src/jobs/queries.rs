@@ -73,8 +73,21 @@ impl Jobs {
         })
     }
 
-    /// Waits until the job has ended. It is safe to cancel.
+    /// Waits until the job has ended. If it ended before the call, this first computes its lost results
+    /// again. It is safe to cancel.
     pub async fn wait_for_report(
+        &self,
+        tenant: TenantId,
+        job: JobId,
+    ) -> Result<JobReport, JobError> {
+        // A stale log would show an earlier end as a new one, and an isolated node would count copies
+        // that no other node can read.
+        self.control.wait_for_read_barrier().await?;
+        self.wait_for_submitted_job(tenant, job).await
+    }
+
+    /// [`Self::wait_for_report`] without its read barrier, for the request that has submitted the job.
+    pub async fn wait_for_submitted_job(
         &self,
         tenant: TenantId,
         job: JobId,

@@ -38,6 +38,7 @@ mod restoration;
 mod rollbacks;
 mod sampled_checks;
 mod slow_nodes;
+mod stale_waits;
 mod static_graphs;
 mod suspension;
 mod sweep;
