@@ -17,8 +17,8 @@ The independent test of [final removals](../final-removals.md).
 
 ## Fix
 
-1. Such a grant may be an upload's. A release removes it only if a manifest lists it as no upload, which leaves
-   [a leak without packs](../open-bugs/rebuilt-entry-outlives-its-job.md).
+1. Such a grant may be an upload's. A release removes it only if a manifest lists it as no upload, which left
+   [a leak without packs](rebuilt-entry-outlives-its-job.md).
 2. An upload in a lost segment is also logged if a manifest lists it. At first only a sent blob got that check, so a release still
    removed a rebuilt entry that the deletion of its tree had made an upload. The check is now in `log_uploads`, which every path calls.
 

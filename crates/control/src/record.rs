@@ -63,6 +63,8 @@ pub enum Value {
     Upload(u64),
     /// An epoch in which a tenant had stored a removed object again.
     Regrant(u64),
+    /// An epoch in which the uploads that a tenant's tree reaches were logged.
+    Classification(u64),
 }
 
 /// Names a tenant's row with the [`Value`] of the same name.
@@ -76,6 +78,7 @@ pub enum RetentionKey {
     Protection(u64),
     Upload(Hash),
     Regrant(Hash),
+    Classification(Hash),
 }
 
 impl RetentionKey {

@@ -94,6 +94,20 @@ impl Control {
         })
     }
 
+    /// The epoch of the tree's `ClassifyTrees`, unless a removal of the tree has followed it.
+    pub fn read_classification(
+        &self,
+        tenant: TenantId,
+        tree: Hash,
+    ) -> Result<Option<u64>, ControlError> {
+        Ok(match self.read_row(RetentionKey::Classification(tree).derive_key(tenant))? {
+            Some(Value::Classification(epoch)) if epoch >= self.read_tombstone(tenant, tree)? => {
+                Some(epoch)
+            }
+            _ => None,
+        })
+    }
+
     /// The object's tombstone, unless it has none or an `AddRegrants` has followed it.
     pub fn read_unsuperseded_tombstone(
         &self,

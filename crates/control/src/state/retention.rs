@@ -46,6 +46,9 @@ pub enum RetentionCommand {
     AddUploads { epoch: u64, hashes: Vec<Hash> },
     /// States that these objects were granted again after their tombstones of at most `epoch`.
     AddRegrants { epoch: u64, hashes: Vec<Hash> },
+    /// States that a blob that these trees reach is an upload only if `AddUploads` lists it, until it
+    /// has a tombstone above `epoch`.
+    ClassifyTrees { epoch: u64, trees: Vec<Hash> },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -176,6 +179,11 @@ impl<R: Records> Transaction<'_, R> {
                 let create_row = |hash| (RetentionKey::Regrant(hash), Value::Regrant(epoch));
                 self.merge_rows(tenant, hashes.into_iter().map(create_row))
             }
+            RetentionCommand::ClassifyTrees { epoch, trees } => {
+                let create_row =
+                    |tree| (RetentionKey::Classification(tree), Value::Classification(epoch));
+                self.merge_rows(tenant, trees.into_iter().map(create_row))
+            }
             RetentionCommand::RemoveDeadline { deadline_ms } => {
                 Arc::make_mut(&mut retention.deadlines).remove(&deadline_ms);
                 Ok(())
@@ -199,6 +207,7 @@ impl<R: Records> Transaction<'_, R> {
             match (&mut record.value, stored.value) {
                 (Value::Tombstone(epoch), Value::Tombstone(known))
                 | (Value::Regrant(epoch), Value::Regrant(known))
+                | (Value::Classification(epoch), Value::Classification(known))
                 | (Value::Upload(epoch), Value::Upload(known)) => *epoch = known.max(*epoch),
                 (Value::PinRoots(roots), Value::PinRoots(known)) => {
                     roots.add_roots(&known);

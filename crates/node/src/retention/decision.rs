@@ -19,7 +19,7 @@ pub(super) struct Candidate {
     pub hash: Hash,
     pub status: ObjectStatus<GrantSummary>,
     pub tombstone: u64,
-    /// Whether the control log or a pack's manifest shows an upload. `None` if neither lists it.
+    /// Whether the control log or a pack's manifest shows an upload. `None` if neither can tell.
     pub is_listed_as_upload: Option<bool>,
 }
 

@@ -5,6 +5,7 @@
 //! A root keeps its objects from its own log entry on, so no job waits for the index.
 
 use super::roots::{InputScope, MAX_GROUP_OBJECT_COUNT, MAX_GROUP_ROOT_COUNT, ReachedObjects};
+use super::uploads::is_tree;
 use super::{Retention, create_unavailable_error};
 use crate::logging::LogError;
 use crate::types::{JobError, JobOptions, JobSettings};
@@ -123,7 +124,16 @@ impl Retention {
         let roots: RootSet = group.iter().map(|contents| contents.root).collect();
         let hashes: Vec<Hash> =
             group.iter().flat_map(|contents| &contents.hashes).copied().collect();
-        let pins = self.pin_objects(tenant, &hashes).await?;
+        let mut reached = ReachedObjects::new(tenant);
+        let objects = reached.add_hashes(self, &hashes).await?;
+        let jobs = group.iter().filter(|contents| contents.job.is_some());
+        let named_hashes: Set<&Hash> = jobs.flat_map(|contents| &contents.hashes).collect();
+        let trees = (objects.iter())
+            .filter(|o| is_tree(o) && named_hashes.contains(&o.hash) && !self.may_be_upload(o));
+        // A tree that stays unclassified only keeps its rebuilt entries beyond its release.
+        let classifying = self.classify_trees(tenant, trees.map(|tree| tree.hash).collect());
+        classifying.await.log_error("classify the trees of jobs");
+        let pins = self.pin_objects(tenant, &hashes, reached, objects).await?;
         let mut pins: BTreeMap<u64, RootSet> =
             pins.into_iter().map(|pin| (pin, roots.clone())).collect();
         pins.extend(self.pin_reports(tenant, &roots).await?);
@@ -191,9 +201,14 @@ impl Retention {
     }
 
     /// Returns pins of which everything that `hashes` reach has one, or else also [`PARTIAL_PIN`].
-    async fn pin_objects(&self, tenant: TenantId, hashes: &[Hash]) -> Result<Vec<u64>, JobError> {
-        let mut reached = ReachedObjects::new(tenant);
-        let mut objects = reached.add_hashes(self, hashes).await?;
+    /// `reached` is their closure, and `objects` has the records that it has read.
+    async fn pin_objects(
+        &self,
+        tenant: TenantId,
+        hashes: &[Hash],
+        mut reached: ReachedObjects,
+        mut objects: Vec<GrantedObject>,
+    ) -> Result<Vec<u64>, JobError> {
         let reached_count = reached.hashes.len();
         let read_hashes: Set<Hash> =
             objects.iter().map(|object| object.hash).chain(hashes.iter().copied()).collect();

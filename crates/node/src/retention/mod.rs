@@ -6,6 +6,7 @@
 //! `tests/retention_model.rs` checks the protocol.
 
 mod abandoned;
+mod classification;
 mod decision;
 mod evaluations;
 mod guard;

@@ -261,6 +261,11 @@ impl Retention {
             }
         }
         let (mut search, mut total) = (RootSearch::new(self, tenant, purpose), Verdict::default());
+        if matches!(purpose, Purpose::Release { .. })
+            && candidates.iter().any(|hash| self.storage.may_have_lost_record(hash))
+        {
+            search.classified_hashes = self.list_classified_objects(tenant, candidates).await?;
+        }
         let named_hashes: Set<Hash> = match purpose {
             Purpose::Deletion { is_recursive: false, .. } => candidates.iter().copied().collect(),
             _ => Set::default(),

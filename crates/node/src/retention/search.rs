@@ -35,6 +35,8 @@ pub(super) struct RootSearch<'a> {
     initial_epoch: u64,
     /// The epochs of grants from log entries that a rollback has lost. They precede this attempt.
     pub lost_epochs: Map<Hash, u64>,
+    /// The candidates that are uploads only if the log says so.
+    pub classified_hashes: Set<Hash>,
     /// The candidates that their own upload does not keep.
     given_up_trees: Set<Hash>,
     needed: ReachedObjects,
@@ -53,6 +55,7 @@ impl<'a> RootSearch<'a> {
             purpose,
             initial_epoch,
             lost_epochs,
+            classified_hashes: Set::default(),
             given_up_trees,
             needed,
             examined_roots,
@@ -79,7 +82,8 @@ impl<'a> RootSearch<'a> {
                 tombstone: retention.control.read_tombstone(tenant, hash)?,
                 is_listed_as_upload: logged_upload
                     .map(|_| true)
-                    .or(packed_objects.get(&hash).copied()),
+                    .or(packed_objects.get(&hash).copied())
+                    .or(self.classified_hashes.contains(&hash).then_some(false)),
             };
             let object = match object_status {
                 ObjectStatus::Readable(object) => Some(object),

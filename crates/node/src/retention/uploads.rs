@@ -42,7 +42,7 @@ impl Uploader {
     }
 }
 
-fn is_tree(object: &GrantedObject) -> bool {
+pub(super) fn is_tree(object: &GrantedObject) -> bool {
     object.get_location().handle.kind == Kind::Tree
 }
 
@@ -187,22 +187,25 @@ impl Retention {
         self.log_uploads(guard, blobs).await.map_err(convert_error)
     }
 
-    /// Logs the upload of those `blobs` that a job has stored too. Their packs may list them as inputs
-    /// or results, which a release would remove after the loss of their records.
+    /// Logs the upload of those `blobs` that a job may have stored too. A pack or a classified tree may
+    /// list them as inputs or results, which a release would remove after the loss of their records.
     async fn log_uploads(
         &self,
-        RemovalGuard { tenant, epoch }: RemovalGuard,
+        guard: RemovalGuard,
         mut blobs: Vec<(Hash, bool)>,
     ) -> Result<(), JobError> {
-        let hashes = Vec::from_iter(blobs.iter().map(|(hash, _)| *hash));
         // A record that replaces a lost one does not show that a job has stored the blob.
-        let packed_objects = self.storage.find_packed_objects(tenant, &hashes).await;
-        let may_be_packed_for_job = |hash: &Hash| match &packed_objects {
-            Ok(objects) => objects.contains_key(hash),
-            Err(_) => self.storage.may_have_lost_record(hash),
-        };
-        blobs.retain(|(hash, is_held_for_job)| *is_held_for_job || may_be_packed_for_job(hash));
-        let mut hashes = Vec::from_iter(blobs.into_iter().map(|(hash, _)| hash));
+        blobs.retain(|(hash, is_held_for_job)| {
+            *is_held_for_job || self.storage.may_have_lost_record(hash)
+        });
+        self.commit_uploads(guard, blobs.into_iter().map(|(hash, _)| hash).collect()).await
+    }
+
+    pub(super) async fn commit_uploads(
+        &self,
+        RemovalGuard { tenant, epoch }: RemovalGuard,
+        mut hashes: Vec<Hash>,
+    ) -> Result<(), JobError> {
         hashes
             .retain(|hash| !matches!(self.control.read_logged_upload(tenant, *hash), Ok(Some(_))));
         for hashes in hashes.chunks(MAX_ENTRY_HASH_COUNT) {

@@ -3,7 +3,7 @@
 use super::{replace_disks, upload_inputs, wait_until, wait_until_ok_to_stop, wait_until_repaired};
 use crate::deletion::{create_directory, delete_object, is_readable, put_objects};
 use crate::harness::{Cluster, TENANT, create_step, parse_graph};
-use crate::release::send_inputs;
+use crate::release::{send_inputs, wait_until_indexed};
 use crate::restoration::count_readable_objects;
 use hashfold_model::{Hash, JobId, Object};
 use hashfold_node::{DeletionStatus, JobOptions, ObjectStatus, Uploader};
@@ -29,6 +29,20 @@ async fn lose_record(cluster: &mut Cluster, hash: Hash) {
     })
     .await;
     wait_until_repaired(cluster).await;
+}
+
+async fn lose_upload_grant(cluster: &mut Cluster, hash: Hash) {
+    // Soon after a loss, a further node may have a replica of the record, which survives the next.
+    for loss_count in 0.. {
+        let replication = cluster.get_gateway().replication();
+        let result = replication.read_grants(TENANT, &[hash], true).await.remove(0);
+        if !result.is_ok_and(|object| object.get_grant().get_sending_epoch().is_some()) {
+            break;
+        }
+        assert!(loss_count < 3, "the record has survived {loss_count} losses");
+        sleep(Duration::from_secs(120)).await;
+        lose_record(cluster, hash).await;
+    }
 }
 
 fn create_blobs() -> (Vec<Object>, Vec<Hash>) {
@@ -141,18 +155,26 @@ async fn a_release_keeps_a_protected_upload_that_a_job_stored_again_after_its_lo
     assert_eq!(count_readable_objects(&cluster, &hashes).await, OBJECT_COUNT);
 }
 
+/// When the tenant uploads the entries of a result.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum UploadTime {
+    Never,
+    BeforeJob,
+    AfterIndexing,
+}
+
 /// Runs a job that returns a tree of blobs, and rebuilds the lost record of one. Returns the jobs,
 /// the tree and that entry.
 async fn rebuild_entry(
     cluster: &mut Cluster,
-    is_uploaded: bool,
+    upload_time: UploadTime,
     is_packed: bool,
 ) -> (Vec<JobId>, Hash, Object) {
     let module = cluster.upload_module("toolbox").await;
     // Above 4 KiB, a result is placed apart from its record.
     let parts = Vec::from_iter((0..20).map(|index| format!("{index:05000}")));
     let blobs = Vec::from_iter(parts.iter().cloned().map(Object::from_blob));
-    if is_uploaded {
+    if upload_time == UploadTime::BeforeJob {
         put_objects(cluster.get_gateway(), &blobs).await;
     }
     let mut step = create_step("output", "toolbox", "split 20", &["input"]);
@@ -164,6 +186,13 @@ async fn rebuild_entry(
         let step = create_step("output", "toolbox", "checksum", &["input"]);
         let lines = [module, json!({"name": "input", "hash": tree}), step];
         jobs.push(run_accepted_job(cluster, &lines).await);
+    }
+    // A manifest must suffice without the index.
+    if !is_packed || upload_time == UploadTime::AfterIndexing {
+        wait_until_indexed(cluster).await;
+    }
+    if upload_time == UploadTime::AfterIndexing {
+        put_objects(cluster.get_gateway(), &blobs).await;
     }
     let view = cluster.get_gateway().control().subscribe_view().borrow().clone();
     let can_be_rebuilt = |hash: &Hash| {
@@ -179,9 +208,9 @@ async fn rebuild_entry(
     (jobs, tree, blobs.into_iter().find(|blob| blob.handle().hash == entry).unwrap())
 }
 
-async fn is_rebuilt_entry_kept(is_uploaded: bool, is_packed: bool) -> bool {
+async fn is_rebuilt_entry_kept(upload_time: UploadTime, is_packed: bool) -> bool {
     let mut cluster = start_cluster().await;
-    let (jobs, tree, entry) = rebuild_entry(&mut cluster, is_uploaded, is_packed).await;
+    let (jobs, tree, entry) = rebuild_entry(&mut cluster, upload_time, is_packed).await;
     release_jobs(&cluster, &jobs).await;
     assert!(!is_readable(cluster.get_gateway(), tree).await);
     is_readable(cluster.get_gateway(), entry.handle().hash).await
@@ -190,22 +219,12 @@ async fn is_rebuilt_entry_kept(is_uploaded: bool, is_packed: bool) -> bool {
 #[tokio::test(start_paused = true)]
 async fn a_release_keeps_a_rebuilt_entry_that_the_deletion_of_a_tree_made_an_upload() {
     let mut cluster = start_cluster().await;
-    let (jobs, _, entry) = rebuild_entry(&mut cluster, false, true).await;
+    let (jobs, _, entry) = rebuild_entry(&mut cluster, UploadTime::Never, true).await;
     let (hash, objects) = (entry.handle().hash, create_directory(&[entry]));
     put_objects(cluster.get_gateway(), &objects[1..]).await;
     let status = delete_object(cluster.get_gateway(), objects[1].handle().hash).await;
     assert_eq!(status, DeletionStatus::Deleted);
-    // Soon after a loss, a further node may have a replica of the record, which survives the next.
-    for loss_count in 0.. {
-        let replication = cluster.get_gateway().replication();
-        let result = replication.read_grants(TENANT, &[hash], true).await.remove(0);
-        if !result.is_ok_and(|object| object.get_grant().get_sending_epoch().is_some()) {
-            break;
-        }
-        assert!(loss_count < 3, "the record has survived {loss_count} losses");
-        sleep(Duration::from_secs(120)).await;
-        lose_record(&mut cluster, hash).await;
-    }
+    lose_upload_grant(&mut cluster, hash).await;
     assert!(is_readable(cluster.get_gateway(), hash).await, "the blob is not restored");
     release_jobs(&cluster, &jobs).await;
     assert!(is_readable(cluster.get_gateway(), hash).await, "the release removed the upload");
@@ -214,20 +233,35 @@ async fn a_release_keeps_a_rebuilt_entry_that_the_deletion_of_a_tree_made_an_upl
 #[tokio::test(start_paused = true)]
 async fn a_release_keeps_an_upload_whose_record_was_rebuilt_from_a_result_tree() {
     for is_packed in [false, true] {
-        assert!(is_rebuilt_entry_kept(true, is_packed).await, "is_packed = {is_packed}");
+        for time in [UploadTime::BeforeJob, UploadTime::AfterIndexing] {
+            assert!(
+                is_rebuilt_entry_kept(time, is_packed).await,
+                "{time:?}, is_packed = {is_packed}"
+            );
+        }
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_release_removes_a_packed_entry_whose_record_was_rebuilt_from_its_tree() {
-    assert!(!is_rebuilt_entry_kept(false, true).await);
+    assert!(!is_rebuilt_entry_kept(UploadTime::Never, true).await);
 }
 
-/// See `journal/open-bugs/rebuilt-entry-outlives-its-job.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the entry outlives its job")]
 async fn a_release_removes_an_unpacked_entry_whose_record_was_rebuilt_from_its_tree() {
-    assert!(!is_rebuilt_entry_kept(false, false).await, "the entry outlives its job");
+    assert!(!is_rebuilt_entry_kept(UploadTime::Never, false).await, "the entry outlives its job");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_release_spares_a_classified_entry_that_was_uploaded_between_two_losses() {
+    let mut cluster = start_cluster().await;
+    let (jobs, _, entry) = rebuild_entry(&mut cluster, UploadTime::Never, false).await;
+    let hash = entry.handle().hash;
+    put_objects(cluster.get_gateway(), &[entry]).await;
+    lose_upload_grant(&mut cluster, hash).await;
+    cluster.wait_for_report(jobs[0]).await;
+    release_jobs(&cluster, &jobs).await;
+    assert!(is_readable(cluster.get_gateway(), hash).await, "the release removed the upload");
 }
 
 #[tokio::test(start_paused = true)]
