@@ -207,7 +207,7 @@ Each campaign ran 101,640 new seeds, after the fixes for the previous one. Two f
 | ce44c10 | 41,000,000 | 16,000 | Five, which are fixed. |
 | e811cb7 | 42,000,000 | about 38,000 | 42010990, which is fixed, and 42010902, where the audit is wrong. |
 | bb58cb4 | 44,000,000 | about 47,000 | 44001532, which is fixed, and 44042224. |
-| 2ca6597 | 44,000,000 | 100,000 | 44042224, 44050961 and 44071406, which are [open](open-bugs/failing-seeds.md). |
+| 2ca6597 | 44,000,000 | 100,000 | 44042224, 44050961 and 44071406, which are [fixed](bugs/stale-node-skips-recovery.md). |
 
 The last campaign repeats the range of the one before, so that no failure is left behind. Every broken build was caught: five of the
 scheduling builds on 2ca6597, and the others on 007e0ac. `no-pack` was reported by only one of 200 seeds.

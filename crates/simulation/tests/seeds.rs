@@ -43,17 +43,10 @@ fn promises_hold_in_a_cluster_that_uses_relays() {
     assert_no_violation(&[run_seed(30, &Options { node_count: Some(70), ..Options::default() })]);
 }
 
-/// An expected failure for `journal/open-bugs/failing-seeds.md`. It is not strict, because any change
-/// of timing can make the seed miss the bug. Every other promise must hold.
+/// On an earlier commit, this seed showed `journal/bugs/stale-node-skips-recovery.md`.
 #[test]
-fn four_failed_nodes_may_only_leave_a_result_unavailable() {
-    let violations = run_seed(44_042_224, &Options::default()).violations;
-    for violation in &violations {
-        let is_expected = violation.promise == Promise::Durability
-            && violation.description.ends_with("Unavailable");
-        assert!(is_expected, "{violations:#?}");
-    }
-    println!("the expected failure showed {} times", violations.len());
+fn results_stay_available_after_four_nodes_fail() {
+    assert_no_violation(&[run_seed(44_042_224, &Options::default())]);
 }
 
 #[test]
