@@ -85,6 +85,9 @@ class Driver:
         arguments += ["--salt", str(time.time_ns()), "--disk-bandwidth", "216MB"]
         arguments += ["--nodes", str(self.layout.node_count)]
         arguments += ["--slots", str(self.layout.slot_count)]
+        if phase == "minority":
+            # Otherwise the job could finish before its acceptance, for which the servers wait.
+            arguments.append("--protect")
         run = json.loads(self.context.run_benchmark(arguments, gateway_indexes).splitlines()[-1])
         # The result must outlast a failure to read its timeline.
         (self.context.output_directory / f"{run['job']}.run.json").write_text(json.dumps(run))

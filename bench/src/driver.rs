@@ -290,6 +290,11 @@ impl Session<'_, '_> {
         };
         let job = self.reference.jobs.get().and_then(|jobs| jobs.get(night_index));
         let path = job.map(|job| write_graph_file(&self.cluster, job, salt)).transpose()?;
+        if let Some(path) = path.as_deref().filter(|_| options.run.protect) {
+            let start_time = std::time::Instant::now();
+            self.cluster.run_command(["upload", "--protect", path, "-o", "/dev/null"])?;
+            eprintln!("protected the inputs in {:.1?}", start_time.elapsed());
+        }
         let timeout = options.run.get_timeout();
         let run = time_run(&self.cluster, hosts, &path.unwrap_or_default(), timeout, plan)?;
 

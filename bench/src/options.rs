@@ -214,6 +214,9 @@ pub struct RunOptions {
     /// Skips the runs of the unchanged graph and of the next night.
     #[arg(long, global = true)]
     pub cold_only: bool,
+    /// Packs each job's inputs with `upload --protect` before it is timed, and prints that duration.
+    #[arg(long, global = true)]
+    pub protect: bool,
     /// Runs only the next night, on an existing cluster that has run the first with the same salt.
     #[arg(long, global = true, conflicts_with_all = ["cold_only", "repeats", "kill", "pause", "restart"])]
     pub next_night_only: bool,
