@@ -54,7 +54,7 @@ impl Default for ScaleOptions {
             min_delegated_record_count: 256,
             near_peer_count: 24,
             dedicated_coordinator_worker_count: 48,
-            min_partitioned_step_count: usize::MAX,
+            min_partitioned_step_count: 16_384,
         }
     }
 }
