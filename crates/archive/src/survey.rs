@@ -108,8 +108,11 @@ impl State {
         queries.retain(|node, _| self.is_available(&view, *node));
         let requests = queries.into_iter().map(|(node, keys)| (node, FindReplicas(keys.into())));
         let replies = self.call_nodes(requests.collect::<Vec<_>>(), QUERY_TIMEOUT).await;
-        let stored_hashes: Set<Hash> =
+        let mut stored_hashes: Set<Hash> =
             replies.iter().flatten().flatten().map(|(handle, _)| handle.hash).collect();
+        let recorded_hashes = results.iter().flatten().map(|location| location.handle.hash);
+        let other_hashes = Vec::from_iter(recorded_hashes.filter(|h| !stored_hashes.contains(h)));
+        stored_hashes.extend(self.replication.find_decodable_stripes(&other_hashes).await);
         let mut survey = Survey::default();
         for (hash, result) in hashes.iter().zip(results) {
             match result {

@@ -1,8 +1,8 @@
 //! Cluster status, tenants and tokens.
 
 use crate::api::{
-    ClusterStatus, ErrorCode, Quotas, StopVerdict, TenantRecord, TokenRecord, TokenRequest,
-    compute_members_digest,
+    ClusterStatus, ErrorCode, Quotas, StopVerdict, StoragePolicyRecord, TenantRecord, TokenRecord,
+    TokenRequest, compute_members_digest,
 };
 use crate::connection::Request;
 use crate::{Client, ClientError, Result};
@@ -66,6 +66,18 @@ impl Client {
                 result => return result,
             }
         }
+    }
+
+    pub async fn get_storage_policy(&self) -> Result<StoragePolicyRecord> {
+        self.get_json("/v1/cluster/storage-policy").await
+    }
+
+    /// Fails with a conflict if another change has replaced `policy.version`.
+    pub async fn set_storage_policy(
+        &self,
+        policy: &StoragePolicyRecord,
+    ) -> Result<StoragePolicyRecord> {
+        self.send_json(Method::PUT, "/v1/cluster/storage-policy", policy).await
     }
 
     /// Starts moving the replicas and steps of `node` to other nodes.

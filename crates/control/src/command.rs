@@ -172,6 +172,11 @@ pub enum Command {
         node: NodeIndex,
         resources: std::collections::BTreeSet<hashfold_model::SlowResource>,
     },
+    /// Ignored unless the current policy has `replaced_version`.
+    SetStoragePolicy {
+        replaced_version: u64,
+        policy: hashfold_model::StoragePolicy,
+    },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

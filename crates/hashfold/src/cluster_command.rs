@@ -7,6 +7,7 @@ mod removal;
 mod restore;
 mod status;
 mod stopping;
+mod storage_policy;
 
 use crate::ExitStatus;
 use crate::arguments::GlobalOptions;
@@ -49,6 +50,8 @@ pub enum ClusterCommand {
     },
     /// Accept that the data of the lost ring segments is gone, and give up leaving nodes that are down
     AcknowledgeLoss,
+    /// Show or change which blobs are stored as stripes instead of replicas
+    StoragePolicy(storage_policy::PolicyArguments),
     /// Stop a local cluster's nodes, and keep their data
     Down,
     /// Start one local node. The next unused index adds a node
@@ -94,6 +97,9 @@ pub fn run_cluster_command(global: &GlobalOptions, command: ClusterCommand) -> R
         ClusterCommand::AcknowledgeLoss => {
             runtime.block_on(async { anyhow::Ok(connect(global)?.acknowledge_loss().await?) })?;
             eprintln!("The loss is acknowledged.");
+        }
+        ClusterCommand::StoragePolicy(arguments) => {
+            runtime.block_on(storage_policy::update_storage_policy(global, arguments))?;
         }
         ClusterCommand::Down => {
             let directory = ClusterDirectory::open(get_path()?)?;

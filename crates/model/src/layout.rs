@@ -132,6 +132,9 @@ impl Default for StoragePolicy {
 }
 
 impl StoragePolicy {
+    /// The least `min_striped_bytes` that an operator may set. Each shard is a file of its own.
+    pub const MIN_THRESHOLD_BYTES: u64 = CHUNK_BYTES;
+
     pub fn select_layout(&self, size_bytes: u64, is_upload: bool) -> Layout {
         match is_upload {
             _ if size_bytes < self.min_striped_bytes.max(1) => Layout::Replicas,

@@ -13,6 +13,7 @@ mod records;
 mod repair;
 mod slow_nodes;
 mod state;
+mod stripes;
 #[cfg(test)]
 mod tests;
 mod transfer;
@@ -27,7 +28,7 @@ pub use slow_nodes::SpeedMonitor;
 pub use transfer::TransferMeter;
 pub use types::{
     Effort, ExpectedBlob, FaultReporter, GrantedObject, Health, LocateError, Missing, PersistError,
-    QuotaError, ReadBarrier, ReplicationOptions, StoreError, Tombstones, Unavailable,
+    PolicySource, QuotaError, ReadBarrier, ReplicationOptions, StoreError, Tombstones, Unavailable,
     UploadContents,
 };
 pub use write_gate::DrainMark;
@@ -99,6 +100,7 @@ impl Replication {
             upload_events: broadcast::Sender::new(UPLOAD_EVENT_CAPACITY),
             transfers: Default::default(),
             repair: Default::default(),
+            stripes: Default::default(),
             write_gate: Default::default(),
         });
         records::register_handlers(&state);
@@ -107,6 +109,7 @@ impl Replication {
         slow_nodes::register_handlers(&state);
         records::start_announcements(&state);
         repair::start_tasks(&state);
+        stripes::start_tasks(&state);
         Ok(Self { state })
     }
 
@@ -356,14 +359,22 @@ impl Replication {
         closure.objects.iter().map(|object| object.handle.hash).collect()
     }
 
-    /// Those of `hashes` that no other node admits to having.
+    /// Those of `hashes` that no other node admits to having, and that no stripe decodes.
     pub async fn find_missing_objects(&self, hashes: Vec<Hash>) -> Vec<Hash> {
         if hashes.is_empty() {
             return hashes;
         }
         let sources = self.begin_foreground_work().search_every_node(&hashes).await;
         let missing = hashes.into_iter().zip(sources).filter(|(_, nodes)| nodes.is_empty());
-        missing.map(|(hash, _)| hash).collect()
+        let mut hashes = Vec::from_iter(missing.map(|(hash, _)| hash));
+        let striped_hashes = self.find_decodable_stripes(&hashes).await;
+        hashes.retain(|hash| !striped_hashes.contains(hash));
+        hashes
+    }
+
+    /// Those of `hashes` that are striped, and of which enough shards are reachable now.
+    pub async fn find_decodable_stripes(&self, hashes: &[Hash]) -> Set<Hash> {
+        self.state.find_decodable_stripes(hashes).await
     }
 
     /// Returns a tree, a thunk or a blob of at most one chunk, by its hash alone.

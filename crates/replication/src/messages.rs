@@ -19,6 +19,8 @@ macro_rules! declare_rpcs {
     )*};
 }
 
+pub(crate) use declare_rpcs;
+
 declare_rpcs! {
     200: WriteRecords => PackedEntries,
     201: ReadRecords => FoundRecords,

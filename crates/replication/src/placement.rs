@@ -163,6 +163,17 @@ pub fn may_query_down_nodes(view: &ClusterView) -> bool {
     view.members().iter().filter(|member| !member.is_up).count() <= MAX_DOWN_NODE_COUNT
 }
 
+/// Whether `node` is one of the `copy_count` holders of a record at `position` that has more than three.
+pub fn is_extra_holder(
+    view: &ClusterView,
+    node: NodeIndex,
+    position: Position,
+    copy_count: usize,
+) -> bool {
+    copy_count > REPLICA_COUNT
+        && view.select_nodes(position, copy_count, Member::can_hold_replicas).contains(&node)
+}
+
 /// Whether `replicas`, which have synced a record in `written_view`, are a full set in `view`: disks
 /// that searches ask in it and in all later views, until a repair has stored the record again.
 /// `candidates` are the confirmed candidates of `position` in `view`.

@@ -1,4 +1,4 @@
-//! Drives a batch of writes until three nodes have acknowledged each item.
+//! Drives a batch of writes until enough nodes have acknowledged each item.
 //!
 //! Records and objects share this driver. It sends each node its items in pipelined messages,
 //! and replaces a node that fails, rejects an item or falls far behind with the next in the order.
@@ -58,6 +58,7 @@ fn is_slow_node(
 struct Item {
     position: Position,
     size_bytes: u64,
+    copy_count: usize,
     tried_nodes: NodeList,
     acknowledged_nodes: NodeList,
     /// Messages with this item that are neither answered nor hedged.
@@ -66,7 +67,7 @@ struct Item {
 
 impl Item {
     fn lacks_domain_spread(&self, view: &ClusterView) -> bool {
-        self.acknowledged_nodes.len() >= REPLICA_COUNT
+        self.acknowledged_nodes.len() >= self.copy_count
             && view.lacks_domain_spread(self.position, &self.acknowledged_nodes)
     }
 }
@@ -119,12 +120,36 @@ impl QuorumWrite {
             }
             let pending_count = tried_nodes.len() as u8;
             let acknowledged_nodes = NodeList::new();
-            Item { position, size_bytes, tried_nodes, acknowledged_nodes, pending_count }
+            Item {
+                position,
+                size_bytes,
+                copy_count: REPLICA_COUNT,
+                tried_nodes,
+                acknowledged_nodes,
+                pending_count,
+            }
         });
         let items = items.collect();
         let (unsent_indexes, bypassed_nodes) =
             (unsent_indexes.into_iter().collect(), bypassed_nodes.take());
         Self { router, items, unsent_indexes, bypassed_nodes }
+    }
+
+    /// Makes the item at `index` need `copy_count` nodes, or all voters that are up if those are fewer.
+    pub fn require_copies(&mut self, index: usize, copy_count: usize) {
+        let item = &mut self.items[index];
+        if copy_count <= item.copy_count {
+            return;
+        }
+        let holders = self.router.view().members().iter().filter(|m| m.can_hold_replicas());
+        item.copy_count = item.copy_count.max(holders.take(copy_count).count());
+        while item.tried_nodes.len() < item.copy_count
+            && let Some(node) = self.router.select_substitute(item.position, &item.tried_nodes)
+        {
+            item.tried_nodes.push(node);
+            item.pending_count += 1;
+            self.unsent_indexes.entry(node).or_default().push(index as u32);
+        }
     }
 
     /// Calls `send` with a node and the indexes of its items. `send` returns the offsets into
@@ -247,7 +272,7 @@ impl QuorumWrite {
 
     fn is_complete(&self) -> bool {
         self.items.iter().all(|item| {
-            item.acknowledged_nodes.len() >= REPLICA_COUNT
+            item.acknowledged_nodes.len() >= item.copy_count
                 && !item.lacks_domain_spread(self.router.view())
         })
     }
@@ -293,7 +318,7 @@ impl QuorumWrite {
             let expected_count = item.acknowledged_nodes.len() + usize::from(item.pending_count);
             let substitute = if !can_retry || item.tried_nodes.len() >= MAX_ATTEMPTS_PER_ITEM {
                 None
-            } else if !is_accepted && expected_count < REPLICA_COUNT {
+            } else if !is_accepted && expected_count < item.copy_count {
                 let segment = self.router.view().find_segment(item.position);
                 *substitutes.entry((segment, item.tried_nodes.clone())).or_insert_with(|| {
                     self.router.select_substitute(item.position, &item.tried_nodes)
@@ -323,11 +348,22 @@ pub struct Acknowledgements {
 }
 
 impl Acknowledgements {
+    fn get_required_count(&self, item: &Item) -> usize {
+        self.required_count + (item.copy_count - REPLICA_COUNT)
+    }
+
+    /// Whether the item at `index` was written for fewer than `copy_count` nodes, although more are up.
+    pub fn lacks_copies(&self, index: usize, copy_count: usize) -> bool {
+        let (written_count, members) = (self.items[index].copy_count, self.view.members());
+        copy_count > written_count
+            && members.iter().filter(|m| m.can_hold_replicas()).nth(written_count).is_some()
+    }
+
     /// The nodes that synced the item, if they are enough for it to be durable (I8).
     pub fn get_holders(&self, index: usize) -> Option<&NodeList> {
         let item = &self.items[index];
         let nodes = &item.acknowledged_nodes;
-        (nodes.len() >= self.required_count && !item.lacks_domain_spread(&self.view))
+        (nodes.len() >= self.get_required_count(item) && !item.lacks_domain_spread(&self.view))
             .then_some(nodes)
     }
 
@@ -343,10 +379,15 @@ impl Acknowledgements {
     pub fn is_complete_in(&self, view: &ClusterView) -> bool {
         let mut candidates =
             SegmentCache::new(view, |position| view.list_confirmed_candidates(position));
-        self.items.iter().all(|Item { position, acknowledged_nodes, .. }| {
+        self.items.iter().all(|item @ Item { position, acknowledged_nodes, .. }| {
             let candidates = (*position, &candidates.get(*position)[..]);
             let views = (&*self.view, view);
-            is_full_replica_set(views, candidates, acknowledged_nodes, self.required_count)
+            is_full_replica_set(
+                views,
+                candidates,
+                acknowledged_nodes,
+                self.get_required_count(item),
+            )
         })
     }
 }

@@ -5,6 +5,7 @@ use crate::placement::{PlacementHistory, Router};
 use crate::quorum::compute_transfer_allowance;
 use crate::records::{HedgePolicy, RecordTable};
 use crate::repair::RepairState;
+use crate::stripes::StripeState;
 use crate::transfer::TransferState;
 use crate::write_gate::WriteGate;
 use crate::{FaultReporter, ReplicationOptions};
@@ -43,6 +44,7 @@ pub struct State {
     pub upload_events: broadcast::Sender<Arc<Vec<Location>>>,
     pub transfers: TransferState,
     pub repair: RepairState,
+    pub stripes: StripeState,
     pub write_gate: WriteGate,
 }
 

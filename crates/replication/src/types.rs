@@ -3,7 +3,7 @@
 use crate::DrainMark;
 use crate::objects::{Grant, GrantState, ObjectRecord};
 use futures::future::BoxFuture;
-use hashfold_model::{Handle, Hash, Location, StepRecord, TenantId};
+use hashfold_model::{Handle, Hash, Location, StepRecord, StoragePolicy, TenantId};
 use serde::{Deserialize, Serialize};
 use std::{fmt, sync::Arc, time::Duration};
 
@@ -22,6 +22,8 @@ pub struct ReplicationOptions {
     pub pulls_from_holders: bool,
     /// `None` is safe only if the node's view is never outdated.
     pub read_barrier: Option<ReadBarrier>,
+    /// With `None`, the default policy applies.
+    pub storage_policy: Option<Arc<dyn PolicySource>>,
     /// With `None`, no grant is ever revoked.
     pub tombstones: Option<Arc<dyn Tombstones>>,
     /// `None` is safe only if the node is never removed.
@@ -39,6 +41,7 @@ impl ReplicationOptions {
             scrub_interval: Duration::from_secs(7 * 24 * 3600),
             pulls_from_holders: false,
             read_barrier: None,
+            storage_policy: None,
             tombstones: None,
             drain_mark: None,
             speed_monitor: None,
@@ -72,6 +75,11 @@ pub trait Tombstones: fmt::Debug + Send + Sync {
     fn read_tombstone(&self, tenant: TenantId, hash: Hash) -> Result<u64, Unavailable>;
 }
 
+/// The policy in the node's copy of the control log.
+pub trait PolicySource: fmt::Debug + Send + Sync {
+    fn get_policy(&self) -> StoragePolicy;
+}
+
 pub trait FaultReporter: Send + Sync {
     /// Resolves once a fault for `key` is committed. `record` has two or more outcomes. The same
     /// conflict may be reported many times, by several nodes.
@@ -91,6 +99,10 @@ pub enum Effort {
 pub struct Health {
     pub durable_object_count: u64,
     pub durable_bytes: u64,
+    /// The two counts above include the shards.
+    pub shard_count: u64,
+    /// Blobs that this node has yet to see converted to the layout of the storage policy.
+    pub unconverted_object_count: u64,
     /// Local objects of which another holder is down or lost its disk, and is not replaced yet.
     pub under_replicated_object_count: u64,
     /// The same for the ring segments in which this node has records.

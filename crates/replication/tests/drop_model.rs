@@ -3,6 +3,9 @@
 //! Views are not modelled: a node may hand off to any three others at any time, which covers every
 //! combination of stale views. Any steps may separate a confirmation from the drop.
 
+#[path = "drop_model/stripes.rs"]
+mod stripes;
+
 use stateright::{Checker, Model, Property};
 
 const CLUSTER_SIZE: usize = 5;

@@ -5,10 +5,11 @@ use crate::checker::Checker;
 use crate::engine::FakeEngine;
 use crate::random::Random;
 use crate::scenario::Scenario;
+use crate::stripes::draw_policy;
 use hashfold_control::{
     Bootstrap, ControlError, ControlOptions, MemoryPermit, NodeDescriptor, Tuning, hash_token,
 };
-use hashfold_model::{JobId, NodeIndex, ScaleOptions};
+use hashfold_model::{JobId, NodeIndex, ScaleOptions, StoragePolicy};
 use hashfold_node::{Node, NodeOptions, SimulatedProcessor};
 use hashfold_oracle::Bill;
 use hashfold_store::SimulatedDisk;
@@ -16,7 +17,7 @@ use hashfold_transport::Tasks;
 use hashfold_transport::simulated::SimulatedNetwork;
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, atomic::AtomicU64};
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
@@ -42,6 +43,7 @@ pub struct Settings {
     failure_domain_count: u32,
     pub repair_grace_period: Duration,
     ignores_syncs: bool,
+    pub storage_policy: Option<StoragePolicy>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -58,6 +60,7 @@ pub struct Cluster {
     pub settings: Settings,
     /// Has a further reference for each request that a node is handling.
     pub running_requests: Arc<()>,
+    pub max_shard_count: AtomicU64,
     started_at: Instant,
     founding_permit: Arc<MemoryPermit>,
     machines: Mutex<BTreeMap<NodeIndex, Machine>>,
@@ -129,6 +132,7 @@ impl Settings {
             }),
             repair_grace_period: Duration::from_secs(random.choose_value([1, 5, 60])),
             ignores_syncs: options.ignores_syncs,
+            storage_policy: options.uses_stripes.then(|| draw_policy(founder_count, random)),
         }
     }
 }
@@ -144,6 +148,7 @@ impl Cluster {
             checker,
             settings,
             running_requests: Arc::default(),
+            max_shard_count: AtomicU64::new(0),
             started_at: Instant::now(),
             founding_permit: Arc::default(),
             machines: Mutex::default(),

@@ -17,6 +17,7 @@ mod runner;
 mod scenario;
 pub mod scheduling;
 mod scripts;
+mod stripes;
 mod workload;
 
 pub use checker::{Promise, Violation};
@@ -32,4 +33,6 @@ pub struct Options {
     pub scenario: Option<Scenario>,
     /// Breaks every disk's sync on purpose, to show that the checkers notice.
     pub ignores_syncs: bool,
+    /// Stripes nearly all blobs, with a code and a policy that the seed chooses.
+    pub uses_stripes: bool,
 }

@@ -38,8 +38,11 @@ struct Arguments {
     /// Makes every sync a no-op, which the checkers must notice
     #[arg(long)]
     ignore_syncs: bool,
+    /// Stripes nearly all blobs, with a small code, and converts them in some runs
+    #[arg(long)]
+    stripes: bool,
     /// Checks what the engine executes, keeps and moves, and when, instead of the promises
-    #[arg(long, conflicts_with_all = ["nodes", "scenario", "ignore_syncs"])]
+    #[arg(long, conflicts_with_all = ["nodes", "scenario", "ignore_syncs", "stripes"])]
     scheduling: bool,
 }
 
@@ -85,6 +88,7 @@ fn main() -> ExitCode {
         node_count: arguments.nodes,
         scenario: arguments.scenario,
         ignores_syncs: arguments.ignore_syncs,
+        uses_stripes: arguments.stripes,
     };
     let (mut totals, mut failure_count) = (Report::default(), 0);
     let seed_timeout = Duration::from_secs(arguments.seed_timeout);

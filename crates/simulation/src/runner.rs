@@ -10,6 +10,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{Arc, Once};
 use std::time::Duration;
@@ -34,6 +35,8 @@ pub struct Report {
     /// This and `timeout_count` cover only the processes that run at the end.
     pub relocation_count: usize,
     pub timeout_count: usize,
+    /// The most shards that the running nodes have had at once.
+    pub max_shard_count: usize,
 }
 
 thread_local! {
@@ -71,9 +74,10 @@ pub fn run_seed(seed: u64, options: &Options) -> Report {
             started_at.elapsed(),
             cluster.network.get_packet_count(),
             cluster.network.get_trace_digest(),
+            cluster.max_shard_count.load(Relaxed) as usize,
         )
     };
-    let (loads, virtual_time, packet_count, trace_digest) =
+    let (loads, virtual_time, packet_count, trace_digest, max_shard_count) =
         catch_unwind(AssertUnwindSafe(|| runtime.block_on(run))).unwrap_or_default();
     drop(runtime);
     let panics = PANICS.take().unwrap_or_default().into_iter();
@@ -84,6 +88,7 @@ pub fn run_seed(seed: u64, options: &Options) -> Report {
         virtual_time,
         packet_count,
         trace_digest,
+        max_shard_count,
         reported_job_count: checker.list_jobs().iter().filter(|job| job.is_reported).count(),
         incremental_job_count: checker.list_jobs().iter().filter(|job| job.has_base).count(),
         returned_result_count: checker.list_returned_results().len(),

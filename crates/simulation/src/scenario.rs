@@ -8,13 +8,14 @@ use crate::dataset::generate_dataset;
 use crate::faults::{FaultInjector, MIN_VOTER_COUNT, RECOVERY_TIMEOUT, is_ready_voter};
 use crate::random::Random;
 use crate::scripts::run_script;
+use crate::stripes::change_policies;
 use crate::workload::Workload;
 use hashfold_control::Command;
 use hashfold_model::TenantId;
 use hashfold_node::Node;
 use hashfold_transport::Tasks;
 use parking_lot::Mutex;
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 use std::time::Duration;
 use tokio::time::sleep;
 
@@ -132,6 +133,11 @@ pub async fn run_scenario(cluster: Arc<Cluster>, mut random: Random) {
         let client = Client::new(cluster.clone(), random.draw_seed(), CLIENT_RETRY_TIMEOUT);
         clients.spawn(client.run_quota_load(quota_ledger.clone(), load.max_interval_ms));
     }
+    if let Some(policy) = cluster.settings.storage_policy.filter(|policy| policy.converts_existing)
+    {
+        let operator = Client::new(cluster.clone(), random.draw_seed(), RECOVERY_TIMEOUT);
+        clients.spawn(change_policies(operator, policy, Random::new(random.draw_seed())));
+    }
     let dataset = load.datasets[0].clone();
     let mut injector =
         FaultInjector::new(cluster.clone(), dataset, Random::new(random.draw_seed()));
@@ -182,6 +188,9 @@ async fn form_cluster(cluster: &Cluster, operator: &mut Client) -> Result<(), St
         wait_for_nodes(|node| node.control().subscribe_view().borrow().stability().is_confirmed())
             .await?;
     }
+    if let Some(policy) = cluster.settings.storage_policy {
+        operator.propose(Command::SetStoragePolicy { replaced_version: 0, policy }).await?;
+    }
     for TenantId(id) in TENANTS[1..].iter().chain([&QUOTA_TENANT]) {
         operator.propose(Command::CreateTenant { name: format!("tenant-{id}") }).await?;
     }
@@ -219,6 +228,8 @@ fn draw_load(
 async fn monitor_nodes(cluster: Arc<Cluster>) {
     loop {
         let mut nodes = cluster.list_running_nodes();
+        let shard_count = nodes.iter().map(|node| node.store().get_usage().shard_count).sum();
+        cluster.max_shard_count.fetch_max(shard_count, Relaxed);
         nodes.retain(|node| node.control().is_ready());
         if let Some(node) = nodes.iter().find(|node| !has_all_tenants(node)) {
             let description =

@@ -39,6 +39,13 @@ fn promises_hold_under_random_faults() {
 }
 
 #[test]
+fn promises_hold_with_stripes() {
+    let reports = collect_reports(0..60, &Options { uses_stripes: true, ..Options::default() });
+    assert_no_violation(&reports);
+    assert!(reports.iter().filter(|report| report.max_shard_count >= 20).count() >= 30);
+}
+
+#[test]
 fn promises_hold_in_a_cluster_that_uses_relays() {
     assert_no_violation(&[run_seed(30, &Options { node_count: Some(70), ..Options::default() })]);
 }

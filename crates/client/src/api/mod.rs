@@ -9,6 +9,7 @@ mod job_list;
 mod jobs;
 mod monitoring;
 mod objects;
+mod storage_policy;
 
 pub use administration::*;
 pub use audit::*;
@@ -18,3 +19,4 @@ pub use job_list::*;
 pub use jobs::*;
 pub use monitoring::*;
 pub use objects::*;
+pub use storage_policy::*;

@@ -23,6 +23,7 @@ mod reviews;
 mod slow_nodes;
 mod stability;
 mod statements;
+mod storage_policy;
 mod tenants;
 
 pub use disk_ledger::{DiskLedger, HolderDisk, LedgerUpdate};
@@ -86,6 +87,8 @@ pub struct State {
     pub refunded_price: u64,
     /// The holders that may lack a claim. One that is marked down leaves, since it is then repaired.
     pub bypassed_holders: Arc<BTreeSet<NodeIndex>>,
+    /// With its version. `None` until an operator sets one.
+    pub storage_policy: Option<(u64, hashfold_model::StoragePolicy)>,
 }
 
 /// The entry could not be applied on this node. Applying it again to the earlier state is safe.
@@ -243,6 +246,9 @@ impl<R: Records> Transaction<'_, R> {
             }
             Command::Publish { tenant, last_fault_count, entries } => {
                 return self.publish_outcomes(tenant, last_fault_count, &entries, proposer);
+            }
+            Command::SetStoragePolicy { replaced_version, policy } => {
+                self.state.set_storage_policy(replaced_version, policy)
             }
             Command::Fault(fault) => self.state.record_fault(fault),
             Command::Review(command) => self.apply_review_command(command)?,

@@ -13,6 +13,7 @@ mod monitoring;
 mod provenance;
 mod receipts;
 mod storage;
+mod storage_policy;
 mod uploads;
 
 use crate::Gateway;
@@ -60,6 +61,7 @@ fn create_authenticated_routes() -> OpenApiRouter<Gateway> {
         .merge(monitoring::create_routes())
         .merge(administration::create_routes())
         .merge(cluster::create_routes())
+        .merge(storage_policy::create_routes())
 }
 
 pub(crate) fn create_router(gateway: Gateway) -> Router {

@@ -20,13 +20,14 @@ use std::time::Duration;
 const MAX_CONCURRENT_REQUESTS: usize = 64;
 const NODE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Only `--json` prints these, so that a counter in the text always needs attention.
-const USAGE_COUNTERS: [&str; 6] = [
+const USAGE_COUNTERS: [&str; 7] = [
     "durable_bytes",
     "durable_object_count",
     "free_bytes",
     "received_bytes",
     "repair_bytes",
     "sent_bytes",
+    "shard_count",
 ];
 
 #[derive(Default, Serialize)]

@@ -48,7 +48,7 @@ impl Retention {
                 while *epoch < closed_epoch
                     && let Ok(announced) = self.control.read_removal(status.tenant, *epoch + 1)
                 {
-                    let is_local = |hash: &Hash| self.store.is_durable(hash);
+                    let is_local = |hash: &Hash| self.store.has_durable_data(hash);
                     self.run_in_place(announced.len(), || {
                         hashes.extend(announced.into_iter().filter(is_local))
                     });

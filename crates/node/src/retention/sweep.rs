@@ -128,7 +128,8 @@ impl Retention {
             });
             self.replication.abandon_objects(&copies).await.log_error("abandon copies");
             self.replication.collect_objects(hashes.clone()).await;
-            remaining_hashes.extend(hashes.into_iter().filter(|hash| self.store.is_durable(hash)));
+            remaining_hashes
+                .extend(hashes.into_iter().filter(|hash| self.store.has_durable_data(hash)));
             sleep(PAGE_DELAY).await;
         }
         Ok(remaining_hashes)

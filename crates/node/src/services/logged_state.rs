@@ -2,8 +2,8 @@
 
 use futures::future::BoxFuture;
 use hashfold_control::{Command, Control, MembershipCommand};
-use hashfold_model::{DiskId, Hash, NodeIndex, TenantId};
-use hashfold_replication::{DrainMark, Tombstones, Unavailable};
+use hashfold_model::{DiskId, Hash, NodeIndex, StoragePolicy, TenantId};
+use hashfold_replication::{DrainMark, PolicySource, Tombstones, Unavailable};
 use std::fmt;
 
 pub(crate) struct LoggedDrainMark {
@@ -31,6 +31,20 @@ impl DrainMark for LoggedDrainMark {
     fn clear(&self) -> BoxFuture<'_, bool> {
         let command = MembershipCommand::ClearDrained { disk: self.get_disk() };
         Box::pin(async { self.control.propose(Command::Membership(command)).await.is_ok() })
+    }
+}
+
+pub(crate) struct LoggedPolicy(pub Control);
+
+impl fmt::Debug for LoggedPolicy {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("LoggedPolicy")
+    }
+}
+
+impl PolicySource for LoggedPolicy {
+    fn get_policy(&self) -> StoragePolicy {
+        self.0.get_storage_policy().1
     }
 }
 

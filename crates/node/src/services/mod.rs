@@ -28,7 +28,7 @@ use hashfold_replication::{
 };
 use hashfold_store::{Disk, MeteredDisk, ObjectStore, ObjectStoreOptions};
 use hashfold_transport::{Tasks, Transport, watch};
-use logged_state::{LoggedDrainMark, LoggedTombstones};
+use logged_state::{LoggedDrainMark, LoggedPolicy, LoggedTombstones};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use tokio::{runtime, time::Instant};
@@ -100,6 +100,7 @@ impl Services {
         let replication = Replication::start(
             ReplicationOptions {
                 read_barrier,
+                storage_policy: Some(Arc::new(LoggedPolicy(control.clone()))),
                 tombstones,
                 drain_mark,
                 speed_monitor: Some(speed.clone()),

@@ -37,7 +37,7 @@ impl Collector {
 impl State {
     /// Returns whether each of `hashes` is now known to be granted, or has no local copy.
     pub async fn collect_objects(self: &Arc<Self>, mut hashes: Vec<Hash>) -> bool {
-        hashes.retain(|hash| self.store.is_durable(hash));
+        hashes.retain(|hash| self.store.has_durable_data(hash));
         if hashes.is_empty() {
             return true;
         }

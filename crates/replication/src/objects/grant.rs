@@ -122,6 +122,10 @@ impl Grant {
         self.get_upload_epoch().max(self.input_epoch)
     }
 
+    pub fn is_sent_by_client(&self) -> bool {
+        self.get_sending_epoch().is_some()
+    }
+
     /// Only a tombstone of a later epoch revokes the grant.
     pub fn get_latest_epoch(&self) -> Option<u64> {
         self.get_sending_epoch().max(self.root_epoch).max(self.restoration_epoch)

@@ -9,7 +9,7 @@
 use super::ObjectRecord;
 use crate::Unavailable;
 use crate::messages::{Inventory, ReadInventory};
-use crate::placement::{SegmentCache, is_development_cluster, is_voting};
+use crate::placement::{SegmentCache, is_development_cluster, is_extra_holder, is_voting};
 use crate::records::{Record, Redundancy, may_overlook_record};
 use crate::state::{State, log_storage_error};
 use futures::future::join_all;
@@ -174,6 +174,10 @@ impl State {
             let (segment, _) = view.get_segment_bounds(position);
             (segment, holders.iter().any(is_summing), !holders.contains(&self.local_index))
         });
+        // A write that has missed a holder has reached a substitute beyond these.
+        let is_extra_copy = |hash: &Hash, record: &ObjectRecord| {
+            is_extra_holder(&view, self.local_index, hash.get_prefix(), record.get_copy_count())
+        };
         let is_incomplete = self.object_table.table.has_lost_data();
         let mut inventory = Inventory { is_incomplete, ..Inventory::default() };
         let (mut next_key, mut segment_sums) = (Some(Hash::default()), BTreeMap::new());
@@ -189,7 +193,7 @@ impl State {
                     inventory.unsummed_objects.push(entry);
                 } else if !is_stray {
                     *segment_sums.entry(segment).or_default() += size_bytes;
-                } else if !request.lists_trees {
+                } else if !request.lists_trees && !is_extra_copy(hash, &object.record) {
                     inventory.stray_objects.push(entry);
                 }
                 // Trees are listed by every replica, since a missed one would lose its entries.

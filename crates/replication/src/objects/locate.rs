@@ -2,13 +2,19 @@
 
 use super::{Grant, GrantState, ObjectRecord};
 use crate::placement::{Router, SegmentCache};
+use crate::stripes::StripeLocation;
 use crate::{LocateError, Unavailable, state::State};
 use hashfold_model::{Hash, Kind, Location, NodeList, Set, TenantId};
 use std::sync::Arc;
 
-/// The recorded holders that are up or, if there are none, those that are down.
+/// The recorded holders that are up or, if there are none, those that are down. The only holder of a
+/// striped blob is its home.
 fn create_location(router: &Router, hash: Hash, record: &ObjectRecord) -> Location {
     let view = router.view();
+    if let Some(StripeLocation { stripe, holders }) = record.locate_stripe(hash) {
+        let home = view.select_home(stripe.position).unwrap_or(holders[0]);
+        return Location { handle: stripe.handle, holders: NodeList::from_slice(&[home]) };
+    }
     let mut holders: NodeList =
         record.placement.holders.iter().copied().filter(|node| view.is_up(*node)).collect();
     if holders.is_empty() {

@@ -22,7 +22,7 @@ pub use grant::{FencingToken, Grant, GrantState, UNKNOWN_PIN};
 pub use quota::Accounts;
 pub use record::{ObjectRecord, Placement};
 pub use replicas::Offer;
-pub use stream::IncomingUploads;
+pub use stream::{AbortGuard, IncomingUploads, UploadWriter, check_hash};
 pub use upload::group_by_height;
 
 use crate::state::State;

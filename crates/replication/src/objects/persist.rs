@@ -4,9 +4,13 @@ use super::replicas::Source;
 use super::upload::group_by_height;
 use super::{FencingToken, Grant, GrantState, ObjectRecord, Offer, Placement};
 use crate::placement::SegmentCache;
+use crate::stripes::{StripeLocation, StripeSurvey};
 use crate::transfer::estimate_length;
 use crate::{LocateError, PersistError, TransferMeter, state::State};
-use hashfold_model::{ClusterView, Handle, Hash, Location, Map, NodeList, Position, TenantId};
+use futures::{StreamExt, stream};
+use hashfold_model::{
+    ClusterView, Handle, Hash, Kind, Layout, Location, Map, NodeList, Position, Stripe, TenantId,
+};
 use hashfold_store::is_large_blob;
 use std::sync::Arc;
 use tokio::time::Instant;
@@ -14,6 +18,7 @@ use tokio::time::Instant;
 /// Up to this length, sending the bytes again costs less than asking for a record. Such an object
 /// is placed by its hash, so that every node that persists it chooses the same holders.
 const MAX_TINY_OBJECT_BYTES: u64 = 4096;
+const CONCURRENT_STRIPE_COUNT: usize = 16;
 
 fn is_tiny(handle: &Handle) -> bool {
     estimate_length(handle) <= MAX_TINY_OBJECT_BYTES
@@ -25,6 +30,8 @@ struct Replicas {
     /// What the record granted to the tenant before.
     recorded_grant: Option<Grant>,
     holders: Result<NodeList, PersistError>,
+    /// The recorded stripe at first, and later a full one. The object then needs no replicas.
+    stripe: Option<StripeLocation>,
 }
 
 impl State {
@@ -55,22 +62,33 @@ impl State {
 
         let hashes = objects.iter().map(|object| object.handle.hash);
         for indexes in group_by_height(hashes, &closure.trees) {
-            let mut records = Vec::new();
+            let (mut records, mut commits) = (Vec::new(), Vec::new());
             for index in indexes {
                 let (handle, replicas) = (objects[index].handle, &replicas[index]);
                 let mut entries =
                     closure.trees.get(&handle.hash).into_iter().flat_map(|tree| tree.entries());
                 let entry_error = entries.find_map(|entry| errors.get(&entry.handle.hash).copied());
-                match entry_error.map_or_else(|| replicas.holders.clone(), Err) {
-                    Ok(holders) => {
+                match (entry_error.map_or_else(|| replicas.holders.clone(), Err), &replicas.stripe)
+                {
+                    (Ok(_), Some(stripe)) => {
+                        let mut record = ObjectRecord::without_placement(handle);
+                        record.grants.extend(replicas.recorded_grant.clone());
+                        let commit = self.commit_stripe(stripe.clone(), record.with_grant(&grant));
+                        commits.push(async move { (handle.hash, commit.await) });
+                    }
+                    (Ok(holders), None) => {
                         let mut record = ObjectRecord::new(handle, replicas.position, holders)
                             .with_tree(closure.trees.get(&handle.hash));
                         record.placement.generation = replicas.generation;
                         record.grants.extend(replicas.recorded_grant.clone());
                         records.push((handle.hash, record.with_grant(&grant)));
                     }
-                    Err(error) => _ = errors.insert(handle.hash, error),
+                    (Err(error), _) => _ = errors.insert(handle.hash, error),
                 }
+            }
+            let mut commits = stream::iter(commits).buffer_unordered(CONCURRENT_STRIPE_COUNT);
+            while let Some((hash, result)) = commits.next().await {
+                errors.extend(result.is_err().then_some((hash, PersistError::Unavailable)));
             }
             let create_offer = |(hash, record): &(Hash, ObjectRecord)| {
                 let Placement { position, holders, .. } = record.placement.clone();
@@ -106,10 +124,12 @@ impl State {
                 generation: 0,
                 recorded_grant: None,
                 holders: Err(PersistError::Missing(object.handle)),
+                stripe: None,
             })
             .collect();
         let mut locations = objects.to_vec();
         self.confirm_recorded_replicas(&mut locations, &mut replicas, grant).await;
+        self.complete_stripes(&locations, &mut replicas, grant).await;
 
         let indexes: Vec<usize> =
             (0..objects.len()).filter(|i| replicas[*i].holders.is_err()).collect();
@@ -151,6 +171,37 @@ impl State {
             }
         }
         replicas
+    }
+
+    /// Verifies and completes the recorded stripes, and stripes the new blobs for which the policy says so.
+    /// A blob whose stripe cannot be made full is left for replication.
+    async fn complete_stripes(
+        self: &Arc<Self>,
+        objects: &[Location],
+        replicas: &mut [Replicas],
+        grant: &Grant,
+    ) {
+        let (policy, mut completions) = (self.get_storage_policy(), Vec::new());
+        for (object @ &Location { handle, .. }, item) in objects.iter().zip(replicas) {
+            let is_new_stripe = item.holders.is_err()
+                && handle.kind == Kind::Blob
+                && policy.select_layout(handle.size, grant.is_sent_by_client()) == Layout::Stripes;
+            let stripe = Stripe { handle, code: policy.code, position: item.position };
+            let new_location =
+                is_new_stripe.then(|| StripeLocation { stripe, holders: NodeList::new() });
+            let Some(location) = item.stripe.take().or(new_location) else { continue };
+            completions.push(async move {
+                let _pin = self.store.pin(handle.hash);
+                if location.holders.is_empty() {
+                    self.fetch_objects(vec![object.clone()], &TransferMeter::default()).await;
+                }
+                item.stripe = self.complete_stripe(StripeSurvey::new(location), true).await;
+                if item.stripe.is_some() {
+                    item.holders = Ok(NodeList::new());
+                }
+            });
+        }
+        stream::iter(completions).buffer_unordered(CONCURRENT_STRIPE_COUNT).collect().await
     }
 
     /// `objects` are reached from granted ones, so one without a grant has lost its record, which
@@ -220,12 +271,18 @@ impl State {
             SegmentCache::new(router.view(), |position| router.select_write_targets(position));
         let (mut recorded_indexes, mut queries) = (Vec::new(), Vec::new());
         for (index, record) in indexes.into_iter().zip(records) {
-            let Some(record) = record.filter(ObjectRecord::has_placement) else { continue };
+            let Some(record) = record.filter(|r| r.has_placement() || r.stripe.is_some()) else {
+                continue;
+            };
             replicas[index].recorded_grant = record.find_grant(grant.tenant).cloned();
+            replicas[index].position = record.get_replica_position();
+            replicas[index].stripe = record.locate_stripe(objects[index].handle.hash);
             let placement = record.placement;
-            replicas[index].position = placement.position;
             replicas[index].generation = placement.generation;
             objects[index].holders.extend(placement.holders);
+            if replicas[index].stripe.is_some() {
+                continue;
+            }
             recorded_indexes.push(index);
             let nodes = targets.get(placement.position).clone();
             queries.push((objects[index].handle, placement.position, nodes));

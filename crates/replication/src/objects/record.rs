@@ -5,14 +5,20 @@ use super::grant::GrantV1;
 use super::{Grant, Offer};
 use crate::placement::exceeds_search_width;
 use crate::records::{Record, TableId};
+use crate::stripes::StripeLocation;
 use crate::{Unavailable, state::State};
-use hashfold_model::{Handle, Hash, Kind, NodeList, Position, TenantId, Tree, wire};
+use hashfold_model::{
+    Handle, Hash, Kind, Layout, NodeIndex, NodeList, Position, REPLICA_COUNT, Stripe, StripeCode,
+    TenantId, Tree, wire,
+};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use std::{collections::BTreeMap, mem::take, sync::Arc, time::Duration};
 use tokio::time::{Instant, timeout_at};
 
 const FORMAT_VERSION: u8 = 2;
+/// A [`StripePlacement`], followed by the body of format 2.
+const STRIPED_FORMAT_VERSION: u8 = 3;
 /// Concurrent writers of different placements stop overriding each other after this many rounds.
 const MAX_WRITE_ROUND_COUNT: usize = 4;
 /// Covers an election and the detection of failures in a cluster of 3,000 nodes.
@@ -24,9 +30,14 @@ pub struct ObjectRecord {
     pub size: u64,
     /// The length of a tree's own encoding, or 0 if no writer of the record knew it.
     pub tree_bytes: u64,
+    /// Of the replicas.
     pub placement: Placement,
     /// Sorted by tenant, one for each.
     pub grants: SmallVec<[Grant; 1]>,
+    /// `None` if the object has never been striped. It is merged apart from `placement`, so that no
+    /// writer of replicas can override a stripe by accident.
+    #[serde(skip)]
+    pub stripe: Option<Box<StripePlacement>>,
 }
 
 /// Replicas keep the greatest value, so a higher generation replaces a lower one.
@@ -36,6 +47,23 @@ pub struct Placement {
     pub position: Position,
     /// Sorted. A hint: repair updates it after the copies have moved.
     pub holders: NodeList,
+}
+
+/// Replicas keep the greatest value, as for a [`Placement`].
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct StripePlacement {
+    generation: u32,
+    pub code: StripeCode,
+    position: Position,
+    /// By shard index, and a hint. Empty after a conversion to replicas.
+    holders: NodeList,
+}
+
+impl Placement {
+    pub fn clear_holders(&mut self) {
+        self.generation = self.generation.saturating_add((!self.holders.is_empty()).into());
+        self.holders.clear();
+    }
 }
 
 impl ObjectRecord {
@@ -48,18 +76,77 @@ impl ObjectRecord {
             tree_bytes: 0,
             placement,
             grants: SmallVec::new(),
+            stripe: None,
         }
     }
 
-    /// The record for copies that have none. Its placement overrides no other.
+    /// Its placement overrides no other.
+    pub fn without_placement(handle: Handle) -> Self {
+        Self::new(handle, 0, NodeList::new())
+    }
+
+    /// A striped blob may have replicas too, until its stripe is full.
+    pub fn get_layout(&self) -> Layout {
+        match &self.stripe {
+            Some(stripe) if !stripe.holders.is_empty() => Layout::Stripes,
+            _ => Layout::Replicas,
+        }
+    }
+
+    pub fn locate_stripe(&self, hash: Hash) -> Option<StripeLocation> {
+        let StripePlacement { code, position, holders, .. } = self.stripe.as_deref()?.clone();
+        let stripe = Stripe { handle: self.get_handle(hash), code, position };
+        (!holders.is_empty()).then_some(StripeLocation { stripe, holders })
+    }
+
+    /// Overrides the record's stripe, if it has another.
+    pub fn set_stripe(&mut self, location: &StripeLocation, min_generation: u32) {
+        let StripeLocation { stripe: Stripe { handle, code, position }, holders } =
+            location.clone();
+        let is_changed = self.locate_stripe(handle.hash).as_ref() != Some(location);
+        let generation =
+            self.stripe.as_ref().map_or(0, |old| old.generation.saturating_add(is_changed.into()));
+        let generation = generation.max(min_generation);
+        self.stripe = Some(Box::new(StripePlacement { generation, code, position, holders }));
+    }
+
+    pub fn clear_stripe(&mut self) {
+        if let Some(stripe) = self.stripe.as_mut().filter(|stripe| !stripe.holders.is_empty()) {
+            stripe.generation = stripe.generation.saturating_add(1);
+            stripe.holders.clear();
+        }
+    }
+
+    /// The recorded holders of replicas and of shards.
+    pub fn list_holders(&self) -> impl Iterator<Item = NodeIndex> {
+        let shard_holders = self.stripe.iter().flat_map(|stripe| &stripe.holders);
+        self.placement.holders.iter().chain(shard_holders).copied()
+    }
+
+    pub fn get_replica_position(&self) -> Position {
+        match &self.stripe {
+            Some(stripe) if !self.has_placement() => stripe.position,
+            _ => self.placement.position,
+        }
+    }
+
+    /// [`Record::get_copy_count`] of an encoded record.
+    pub fn read_copy_count(bytes: &[u8]) -> usize {
+        let record = bytes.starts_with(&[STRIPED_FORMAT_VERSION]).then(|| Self::decode(bytes));
+        record.flatten().map_or(REPLICA_COUNT, |record| record.get_copy_count())
+    }
+
+    /// The record for copies that have none.
     pub fn for_abandonment(handle: Handle) -> Self {
-        Self::new(handle, 0, NodeList::new()).with_grant(&Grant::for_abandonment())
+        Self::without_placement(handle).with_grant(&Grant::for_abandonment())
     }
 
     /// Whether the sweep abandoned the copies, and no writer has confirmed any since. The other
     /// grants may then be those of a failed write that the sweep could not see.
     pub fn is_unconfirmed(&self) -> bool {
-        self.placement.generation == 0 && self.grants.contains(&Grant::for_abandonment())
+        self.placement.generation == 0
+            && self.stripe.as_ref().is_none_or(|stripe| stripe.generation == 0)
+            && self.grants.contains(&Grant::for_abandonment())
     }
 
     pub fn has_placement(&self) -> bool {
@@ -109,10 +196,18 @@ impl ObjectRecord {
 impl Record for ObjectRecord {
     const TABLE: TableId = TableId::Objects;
 
+    fn get_copy_count(&self) -> usize {
+        self.stripe.as_ref().map_or(REPLICA_COUNT, |stripe| stripe.code.get_record_copy_count())
+    }
+
     fn merge_from(&mut self, newer: &Self) -> bool {
         let mut is_changed = newer.placement > self.placement;
         if is_changed {
             self.placement.clone_from(&newer.placement);
+        }
+        if newer.stripe > self.stripe {
+            self.stripe.clone_from(&newer.stripe);
+            is_changed = true;
         }
         is_changed |= newer.tree_bytes > self.tree_bytes;
         self.tree_bytes = self.tree_bytes.max(newer.tree_bytes);
@@ -123,8 +218,11 @@ impl Record for ObjectRecord {
     }
 
     fn encode_into(&self, output: &mut Vec<u8>) {
-        output.push(FORMAT_VERSION);
-        postcard::to_extend(self, output).expect("every sequence has a known length");
+        let result = match &self.stripe {
+            Some(stripe) => postcard::to_extend(&(STRIPED_FORMAT_VERSION, stripe, self), output),
+            None => postcard::to_extend(&(FORMAT_VERSION, self), output),
+        };
+        result.expect("every sequence has a known length");
     }
 
     fn decode(bytes: &[u8]) -> Option<Self> {
@@ -134,9 +232,13 @@ impl Record for ObjectRecord {
             tree_bytes: 0,
             placement,
             grants: grants.into_iter().map(Grant::from).collect(),
+            stripe: None,
         };
         let result = match bytes.split_first() {
             Some((1, body)) => wire::decode(body).map(convert),
+            Some((&STRIPED_FORMAT_VERSION, body)) => {
+                wire::decode(body).map(|(stripe, record)| Self { stripe: Some(stripe), ..record })
+            }
             _ => wire::decode_versioned(FORMAT_VERSION, bytes),
         };
         result.inspect_err(|error| tracing::warn!(%error, "invalid object record")).ok()
@@ -146,7 +248,7 @@ impl Record for ObjectRecord {
 impl State {
     /// The view confines where a record may go. After many nodes fail at once, some records have too
     /// few live nodes until the control log marks the others down.
-    pub(super) async fn write_records_across_views(
+    pub async fn write_records_across_views(
         self: &Arc<Self>,
         records: &[(Hash, ObjectRecord)],
     ) -> Result<Vec<ObjectRecord>, Unavailable> {
@@ -184,6 +286,9 @@ impl State {
             let is_lease_valid = confirmed_at.elapsed() < CONFIRMATION_LEASE;
             let written = take(&mut records).into_iter().zip(take(&mut offsets));
             for (((hash, mut record), offset), merged) in written.zip(merged_records) {
+                if merged.get_layout() == Layout::Stripes {
+                    self.announce_layout_change(hash, record.placement.holders.clone());
+                }
                 let is_overridden = !merged.has_placement_of(&record);
                 record.placement.generation =
                     merged.placement.generation.saturating_add(is_overridden.into());
@@ -266,6 +371,24 @@ mod tests {
         let record = create_record(9, Grant::for_upload(TenantId(7), 4));
         record.with_grant(&Grant::for_pin(TenantId(7), 5)).encode_into(&mut bytes);
         assert_eq!(bytes, [2, 0, 3, 0, 0, 9, 3, 0, 1, 2, 1, 7, 1, 4, 0, 0, 0, 0, 1, 5]);
+    }
+
+    #[test]
+    fn a_stripe_has_a_stable_encoding_and_outlasts_any_placement_of_replicas() {
+        let (mut bytes, grant) = (Vec::new(), Grant::for_upload(TenantId(7), 4));
+        let (handle, code) = (Object::from_blob("abc").handle(), StripeCode::DEFAULT);
+        let location = StripeLocation {
+            stripe: Stripe { handle, code, position: 9 },
+            holders: [8, 6][..].into(),
+        };
+        let mut record = ObjectRecord::without_placement(handle).with_grant(&grant);
+        record.set_stripe(&location, 0);
+        record.encode_into(&mut bytes);
+        assert_eq!(bytes, [3, 0, 12, 4, 9, 2, 8, 6, 0, 3, 0, 0, 0, 0, 1, 7, 1, 4, 0, 0, 0, 0, 0]);
+        assert_eq!(ObjectRecord::decode(&bytes).as_ref(), Some(&record));
+        assert_eq!(ObjectRecord::read_copy_count(&bytes), 5);
+        assert!(record.merge_from(&create_record(u64::MAX, grant)));
+        assert_eq!(record.locate_stripe(handle.hash), Some(location));
     }
 
     #[test]

@@ -13,7 +13,7 @@ use futures::{StreamExt, TryStreamExt, future::join_all};
 use hashfold_model::{
     Handle, Hash, Map, NodeIndex, NodeList, Object, Position, REPLICA_COUNT, SharedLimit, TenantId,
 };
-use hashfold_store::{BlobWriter, CHUNK_BYTES, Error, Retention};
+use hashfold_store::{BlobWriter, CHUNK_BYTES, Error, Retention, ShardWriter};
 use parking_lot::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::{io, sync::Arc, time::Duration};
@@ -21,6 +21,8 @@ use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 const CHUNKS_IN_FLIGHT: usize = 16;
+/// Of a blob of unknown size, at most this much is buffered to choose its layout.
+const MAX_LOOKAHEAD_BYTES: u64 = CHUNKS_IN_FLIGHT as u64 * CHUNK_BYTES;
 /// A holder discards an upload that received no chunk for this long.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
 /// No further substitute is asked for space after this long.
@@ -33,7 +35,7 @@ const CONCURRENT_WRITE_COUNT: usize = 4;
 pub struct IncomingUploads {
     uploads: Mutex<Map<UploadId, Arc<IncomingUpload>>>,
     started_count: AtomicU64,
-    write_permits: Semaphore,
+    pub write_permits: Semaphore,
 }
 
 impl Default for IncomingUploads {
@@ -43,19 +45,25 @@ impl Default for IncomingUploads {
     }
 }
 
-struct IncomingUpload {
+#[derive(Clone)]
+pub enum UploadWriter {
+    Replica(BlobWriter),
+    Shard(ShardWriter),
+}
+
+pub struct IncomingUpload {
     tenant: TenantId,
     /// `None` after a storage error. The node then only forwards.
-    writer: Mutex<Option<BlobWriter>>,
+    pub writer: Mutex<Option<UploadWriter>>,
     has_successor_failed: AtomicBool,
     is_active: AtomicBool,
 }
 
 /// Tells the chain to discard the upload, unless it finished.
-struct AbortGuard {
-    state: Arc<State>,
-    upload: UploadId,
-    chain: NodeList,
+pub struct AbortGuard {
+    pub state: Arc<State>,
+    pub upload: UploadId,
+    pub chain: NodeList,
 }
 
 impl Drop for AbortGuard {
@@ -84,6 +92,15 @@ impl<'a> ChunkReader<'a> {
         }))
     }
 
+    /// Returns non-empty chunks with at least `min_bytes` in all, unless the body ends before.
+    async fn read_chunks(&mut self, min_bytes: u64) -> Result<Vec<Bytes>, StoreError> {
+        let mut chunks = Vec::new();
+        for _ in 0..min_bytes.div_ceil(CHUNK_BYTES).max(1) {
+            chunks.extend(Some(self.read_chunk().await?).filter(|chunk| !chunk.is_empty()));
+        }
+        Ok(chunks)
+    }
+
     /// A shorter chunk is the last one.
     async fn read_chunk(&mut self) -> Result<Bytes, StoreError> {
         let chunk_bytes = CHUNK_BYTES as usize;
@@ -106,7 +123,7 @@ impl<'a> ChunkReader<'a> {
     }
 }
 
-fn check_hash(expected: Option<Hash>, handle: Handle) -> Result<Handle, StoreError> {
+pub fn check_hash(expected: Option<Hash>, handle: Handle) -> Result<Handle, StoreError> {
     match expected {
         Some(expected) if expected != handle.hash => {
             Err(StoreError::HashMismatch { expected, actual: handle.hash })
@@ -125,7 +142,20 @@ impl State {
     ) -> Result<Handle, StoreError> {
         let expected_hash = expected.hash;
         let mut reader = ChunkReader { body: body.fuse(), remainder: Bytes::new() };
-        let first_chunk = reader.read_chunk().await?;
+        let policy = self.get_storage_policy();
+        let may_be_striped = expected.size_bytes.is_none()
+            && self.select_stripe_code(MAX_LOOKAHEAD_BYTES, grant.is_sent_by_client()).is_some();
+        let first_chunks =
+            reader.read_chunks(if may_be_striped { policy.min_striped_bytes } else { 1 }).await?;
+        let read_bytes = first_chunks.iter().map(|chunk| chunk.len() as u64).sum();
+        let mut chunks = stream::iter(first_chunks).map(Ok).chain(reader.into_stream()).boxed();
+        let size_bytes = expected.size_bytes.unwrap_or(read_bytes);
+        if read_bytes > 0
+            && let Some(location) = self.plan_stripe(grant, position, size_bytes).await
+        {
+            return self.store_stripe(grant, location, expected_hash, chunks).await;
+        }
+        let first_chunk = chunks.try_next().await?.unwrap_or_default();
         if (first_chunk.len() as u64) < CHUNK_BYTES {
             let size_bytes = first_chunk.len() as u64;
             let object = self.run_work(size_bytes, |_| Object::from_blob(first_chunk)).await;
@@ -133,7 +163,6 @@ impl State {
             return self.store_objects(grant, vec![(object, position)]).await.map(|()| handle);
         }
 
-        let size_bytes = expected.size_bytes.unwrap_or(CHUNK_BYTES);
         let mut chain = self.select_chain(position, size_bytes).await?;
         chain.sort_by_key(|node| *node != self.local_index);
         let (&head, successors) = chain.split_first().ok_or(StoreError::Unavailable)?;
@@ -141,7 +170,6 @@ impl State {
         let upload = self.create_upload_id();
         let mut guard = AbortGuard { state: self.clone(), upload, chain };
 
-        let mut chunks = reader.into_stream();
         let mut next_chunk = Some(first_chunk);
         let mut writes = FuturesUnordered::new();
         let mut chunk_count = 0;
@@ -227,7 +255,7 @@ impl State {
         is_sufficient.then_some(chain).ok_or(StoreError::Unavailable)
     }
 
-    fn can_store_blob(&self, size_bytes: u64) -> bool {
+    pub fn can_store_blob(&self, size_bytes: u64) -> bool {
         self.is_voter() && self.store.has_space_for(size_bytes)
     }
 
@@ -251,10 +279,11 @@ impl State {
         UploadId::from_le_bytes(bytes)
     }
 
-    fn open_upload(
+    pub fn open_upload(
         self: &Arc<Self>,
         id: UploadId,
         tenant: TenantId,
+        create_writer: impl FnOnce() -> hashfold_store::Result<UploadWriter>,
     ) -> Option<Arc<IncomingUpload>> {
         let mut uploads = self.incoming_uploads.uploads.lock();
         if let Some(upload) = uploads.get(&id) {
@@ -268,7 +297,7 @@ impl State {
         if !limit.admits(&counts, tenant, 1) {
             return None;
         }
-        let writer = self.is_voter().then(|| self.store.create_blob_writer(None));
+        let writer = self.is_voter().then(create_writer);
         let upload = Arc::new(IncomingUpload {
             tenant,
             writer: Mutex::new(writer.and_then(log_storage_error)),
@@ -287,7 +316,7 @@ impl State {
         Some(upload)
     }
 
-    fn close_upload(&self, id: UploadId) -> Option<Arc<IncomingUpload>> {
+    pub fn close_upload(&self, id: UploadId) -> Option<Arc<IncomingUpload>> {
         self.incoming_uploads.uploads.lock().remove(&id)
     }
 }
@@ -313,7 +342,8 @@ pub async fn handle_write_chunk(
     _sender: NodeIndex,
     request: WriteUploadChunk,
 ) -> Option<()> {
-    let upload = state.open_upload(request.upload, request.tenant)?;
+    let create_writer = || state.store.create_blob_writer(None).map(UploadWriter::Replica);
+    let upload = state.open_upload(request.upload, request.tenant, create_writer)?;
     let forward_chunk = async {
         let (next, successors) = upload.find_successor(&request.successors)?;
         let request = WriteUploadChunk { successors, bytes: request.bytes.clone(), ..request };
@@ -323,7 +353,7 @@ pub async fn handle_write_chunk(
     };
     let write_chunk = async {
         let _permit = state.incoming_uploads.write_permits.acquire().await;
-        let writer = upload.writer.lock().clone()?;
+        let UploadWriter::Replica(writer) = upload.writer.lock().clone()? else { return None };
         let (index, bytes) = (request.index, request.bytes.clone());
         let result = state.tasks.run_blocking(move || writer.write_chunk(index, bytes)).await;
         if result.is_err() {
@@ -347,7 +377,7 @@ pub async fn handle_finish(
         state.call(next, FinishUpload { successors, ..request.clone() }, size_bytes).await
     };
     let finish_locally = async {
-        let writer = upload.writer.lock().take()?;
+        let UploadWriter::Replica(writer) = upload.writer.lock().take()? else { return None };
         // The writer detects a gap, but not a missing tail.
         writer.has_chunk(request.chunk_count.checked_sub(1)?).then_some(())?;
         match writer.finish(request.expected_hash, Retention::Durable(request.position)).await {

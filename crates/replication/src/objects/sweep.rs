@@ -13,16 +13,22 @@ const PAGE_LENGTH: usize = 4096;
 pub type Page<T> = (Vec<T>, Option<Hash>);
 
 impl Replication {
-    /// The local copies from `start` on that are granted to no tenant. Their records may be absent.
+    /// The local copies and shards from `start` on that are granted to no tenant. Their records may be absent.
     pub async fn scan_ungranted_copies(&self, start: Hash) -> Result<Page<Handle>, Unavailable> {
         let list = move |state: &Arc<State>| state.store.list_replicas(start, PAGE_LENGTH);
         let copies = log_storage_error(self.state.run_blocking(list).await).ok_or(Unavailable)?;
-        let hashes = Vec::from_iter(copies.iter().map(|copy| copy.handle.hash));
+        let shards = self.state.store.list_shards(start, PAGE_LENGTH);
+        let mut handles = Vec::from_iter(copies.iter().map(|copy| copy.handle));
+        handles.extend(shards.iter().map(|shard| shard.stripe.handle));
+        handles.sort_by_key(|handle| handle.hash);
+        handles.truncate(PAGE_LENGTH);
+        let next_hash = handles.get(PAGE_LENGTH - 1).and_then(|last| last.hash.get_successor());
+        handles.dedup();
+        let hashes = Vec::from_iter(handles.iter().map(|handle| handle.hash));
         let records = self.state.find_object_records(None, &hashes, GrantState::HeldForRoot).await;
-        let results = copies.iter().zip(records);
+        let results = handles.into_iter().zip(records);
         let ungranted = results.filter(|(_, record)| *record == Err(LocateError::NotFound));
-        let next_hash = hashes.get(PAGE_LENGTH - 1).and_then(|hash| hash.get_successor());
-        Ok((ungranted.map(|(copy, _)| copy.handle).collect(), next_hash))
+        Ok((ungranted.map(|(handle, _)| handle).collect(), next_hash))
     }
 
     /// Gives each of `objects` that has no record one with a revoked grant, so that its copies can be

@@ -59,6 +59,7 @@ impl State {
         if !trees.is_empty() {
             self.authorize_entries(grant.tenant, &objects, &trees).await?;
         }
+        let objects = Box::pin(self.stripe_objects(grant, objects)).await?;
         let offers =
             objects.into_iter().map(|(object, position)| Offer::from_memory(object, position));
         let locations = self.store_offers(grant, offers.collect(), &trees).await?;

@@ -91,6 +91,11 @@ impl State {
             let acknowledgements;
             (records, acknowledgements) =
                 self.write_to_replicas(keys.iter().copied().zip(records).collect()).await?;
+            // Only the replies may have shown that an object is striped.
+            let mut copy_counts = records.iter().map(R::get_copy_count).enumerate();
+            if copy_counts.any(|(index, count)| acknowledgements.lacks_copies(index, count)) {
+                continue;
+            }
             self.wait_for_read_barrier().await.then_some(()).ok_or(Unavailable)?;
             if acknowledgements.is_complete_in(&self.get_view()) {
                 return Ok(records);
@@ -129,7 +134,11 @@ impl State {
                 TableId::Objects => state.create_router().confine_writes(),
                 TableId::Steps => state.create_router(),
             };
-            (QuorumWrite::new(router, items, true), Arc::new(encoded), records)
+            let mut write = QuorumWrite::new(router, items, true);
+            for (index, record) in records.iter().enumerate() {
+                write.require_copies(index, record.get_copy_count());
+            }
+            (write, Arc::new(encoded), records)
         };
         let (write, encoded, records) = self.run_work(size_bytes, prepare_write).await;
 

@@ -18,7 +18,7 @@ pub use replica::{RecordTable, register_handlers};
 pub use search::{Redundancy, is_unreachable, may_overlook_record};
 
 use crate::state::State;
-use hashfold_model::{Hash, StepRecord, wire};
+use hashfold_model::{Hash, REPLICA_COUNT, StepRecord, wire};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::sync::Arc;
 
@@ -34,8 +34,23 @@ pub enum TableId {
     Objects,
 }
 
+impl TableId {
+    /// [`Record::get_copy_count`] of an encoded record of this table.
+    pub fn read_copy_count(self, bytes: &[u8]) -> usize {
+        match self {
+            Self::Steps => REPLICA_COUNT,
+            Self::Objects => crate::objects::ObjectRecord::read_copy_count(bytes),
+        }
+    }
+}
+
 pub trait Record: Clone + Serialize + DeserializeOwned + Send + Sync + 'static {
     const TABLE: TableId;
+
+    /// The record belongs on the first this many voters that are up. A merge never lowers it.
+    fn get_copy_count(&self) -> usize {
+        REPLICA_COUNT
+    }
 
     /// Adds the contents of `newer`, and returns whether `self` changed.
     fn merge_from(&mut self, newer: &Self) -> bool;

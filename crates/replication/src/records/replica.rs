@@ -4,7 +4,7 @@ use super::backlog::Backlog;
 use super::{ESTIMATED_RECORD_BYTES, EntryPacker, PackedEntries, PopulatedRanges, Record, TableId};
 use crate::messages::{FoundRecords, ReadRecords, WriteRecords};
 use crate::objects::ObjectRecord;
-use crate::placement::SegmentCache;
+use crate::placement::{SegmentCache, is_extra_holder};
 use crate::state::{State, log_storage_error};
 use hashfold_model::{ChangeId, Hash, NodeIndex, Set, StepRecord};
 use hashfold_store::{Disk, Table, TableOptions, Update};
@@ -142,11 +142,21 @@ fn merge_records<R: Record>(state: &Arc<State>, request: &WriteRecords) -> Optio
     let view = state.get_view();
     let mut segments = SegmentCache::new(&view, |position| {
         replica.populated_ranges.lock().insert(view.get_segment_bounds(position));
-        if !view.select_holders(position).contains(&state.local_index) {
-            state.repair.request_record_handoff();
-        }
+        view.select_holders(position).contains(&state.local_index)
     });
-    keys.iter().for_each(|key| *segments.get(key.get_prefix()));
+    let misplaced =
+        keys.iter().map(Hash::get_prefix).zip(&values).filter(|(position, (_, value))| {
+            !*segments.get(*position)
+                && !is_extra_holder(
+                    &view,
+                    state.local_index,
+                    *position,
+                    R::TABLE.read_copy_count(value),
+                )
+        });
+    if misplaced.count() > 0 {
+        state.repair.request_record_handoff();
+    }
     is_valid.then(|| reply.finish())
 }
 

@@ -1,7 +1,8 @@
 //! Finds the objects that have a record but no reachable copy.
 //!
 //! Repair starts from copies, so it cannot notice these. Every holder of a record checks it after
-//! a repair that concerns one of the object's holders.
+//! a repair that concerns one of the object's holders. That also starts the repair of a stripe, whose
+//! shards lie beyond the ranges that a change affects.
 
 use super::Pacer;
 use super::changes::RepairPlan;
@@ -9,9 +10,10 @@ use crate::messages::FindCopies;
 use crate::objects::{GrantState, ObjectRecord};
 use crate::records::Record;
 use crate::state::{State, log_storage_error};
+use crate::stripes::StripeSurvey;
 use crate::{LocateError, Replication, TransferMeter, repair::MAX_RETRY_DELAY};
 use futures::future::join_all;
-use hashfold_model::{ClusterView, Hash, NodeIndex, NodeList, Set, TenantId};
+use hashfold_model::{ClusterView, Hash, Layout, Member, NodeIndex, NodeList, Set, TenantId};
 use std::collections::BTreeMap;
 use std::{sync::Arc, time::Duration};
 use tokio::time::sleep;
@@ -61,8 +63,53 @@ fn list_candidates(view: &ClusterView, record: &ObjectRecord) -> (NodeList, bool
 }
 
 impl State {
+    async fn probe_copies(self: &Arc<Self>, records: &[(Hash, ObjectRecord)]) -> Vec<Availability> {
+        let mut results = self.probe_layouts(records).await;
+        // A conversion may have overtaken the record or the probe.
+        let doubtful = records.iter().zip(&mut results).filter(|((hash, record), result)| {
+            **result != Availability::Stored && self.may_be_striped(&record.get_handle(*hash))
+        });
+        let (mut records, slots): (Vec<_>, Vec<_>) =
+            doubtful.map(|(record, slot)| (record.clone(), slot)).unzip();
+        if !records.is_empty() {
+            let hashes = Vec::from_iter(records.iter().map(|(hash, _)| *hash));
+            let current_records = self.read_all_replicas::<ObjectRecord>(&hashes, |_| true).await;
+            for ((_, record), current) in records.iter_mut().zip(current_records) {
+                current.inspect(|current| _ = record.merge_from(current));
+            }
+            for (slot, result) in slots.into_iter().zip(self.probe_layouts(&records).await) {
+                *slot = result;
+            }
+        }
+        results
+    }
+
+    async fn probe_layouts(&self, records: &[(Hash, ObjectRecord)]) -> Vec<Availability> {
+        let (view, code) = (self.get_view(), self.get_storage_policy().code);
+        let (striped, replicated): (Vec<_>, Vec<_>) =
+            records.iter().partition(|(_, record)| record.stripe.is_some());
+        let surveys = Vec::from_iter(
+            striped
+                .iter()
+                .map(|(hash, record)| StripeSurvey::for_record(&view, *hash, record, code)),
+        );
+        let (surveys, replica_results) =
+            futures::join!(self.survey_stripes(surveys), self.probe_replicas(&replicated));
+        let mut stripe_results = surveys.iter().map(|survey| match survey.is_readable() {
+            true => Availability::Stored,
+            false if survey.silent_nodes.is_empty() => Availability::Lost,
+            false => Availability::Unreachable,
+        });
+        let mut replica_results = replica_results.into_iter();
+        let results = records.iter().filter_map(|(_, record)| match record.stripe {
+            Some(_) => stripe_results.next(),
+            None => replica_results.next(),
+        });
+        results.collect()
+    }
+
     /// Asks one candidate of each object at a time, since the first usually has a copy.
-    async fn probe_copies(&self, records: &[(Hash, ObjectRecord)]) -> Vec<Availability> {
+    async fn probe_replicas(&self, records: &[&(Hash, ObjectRecord)]) -> Vec<Availability> {
         let view = self.get_view();
         let start_probe = |(_, record): &(Hash, ObjectRecord)| match list_candidates(&view, record)
         {
@@ -70,7 +117,7 @@ impl State {
             (nodes, false) => (nodes.into_iter(), Availability::Lost),
         };
         let (mut candidates, mut results): (Vec<_>, Vec<_>) =
-            records.iter().map(start_probe).unzip();
+            records.iter().copied().map(start_probe).unzip();
         loop {
             let mut queries = BTreeMap::<NodeIndex, Vec<usize>>::new();
             for (index, nodes) in candidates.iter_mut().enumerate() {
@@ -116,13 +163,14 @@ impl State {
     /// Makes `NotFound` of each record whose recorded holders may all have lost their disks since,
     /// and whose object no node has.
     pub async fn discard_records_without_copies(
-        &self,
+        self: &Arc<Self>,
         hashes: &[Hash],
         records: &mut [Result<ObjectRecord, LocateError>],
     ) {
         let view = self.get_view();
         let doubtful = hashes.iter().zip(records).filter_map(|(hash, slot)| {
-            let record = slot.as_ref().ok().filter(|record| !has_original_holder(&view, record))?;
+            let record =
+                slot.as_ref().ok().filter(|record| !has_original_holders(&view, *hash, record))?;
             Some(((*hash, record.clone()), slot))
         });
         let (doubtful_records, slots): (Vec<_>, Vec<_>) = doubtful.unzip();
@@ -142,7 +190,7 @@ impl State {
     }
 
     /// Updates the list of missing objects for `records`.
-    async fn check_records(&self, mut records: Vec<(Hash, ObjectRecord)>) {
+    pub async fn check_records(self: &Arc<Self>, mut records: Vec<(Hash, ObjectRecord)>) {
         records.retain(|(hash, record)| !self.list_tenants(*hash, record).is_empty());
         let results = self.probe_copies(&records).await;
         let mut missing_objects = self.repair.missing_objects.lock();
@@ -153,7 +201,7 @@ impl State {
                 missing_objects.remove(&hash);
             } else {
                 let tenants = self.list_tenants(hash, &record);
-                let is_acknowledged = record.placement.holders.is_empty();
+                let is_acknowledged = record.list_holders().next().is_none();
                 missing_objects.insert(hash, MissingObject { tenants, is_acknowledged });
                 self.repair.recheck_request.notify_one();
             }
@@ -161,20 +209,28 @@ impl State {
     }
 }
 
-/// Whether a recorded holder is up, and has never lost its disk.
-fn has_original_holder(view: &ClusterView, record: &ObjectRecord) -> bool {
-    let mut members = record.placement.holders.iter().filter_map(|node| view.find_member(*node));
-    members.any(|member| member.is_up && member.incarnation == 0)
+/// Whether enough recorded holders to read the object are up, and have never lost their disks.
+fn has_original_holders(view: &ClusterView, hash: Hash, record: &ObjectRecord) -> bool {
+    let is_original = |member: &&Member| member.is_up && member.incarnation == 0;
+    let count_original = |nodes: &NodeList| {
+        nodes.iter().filter_map(|node| view.find_member(*node)).filter(is_original).count()
+    };
+    match record.locate_stripe(hash) {
+        Some(location) => {
+            count_original(&location.holders) >= location.stripe.code.data_count.into()
+        }
+        None => count_original(&record.placement.holders) > 0,
+    }
 }
 
 /// Checks the local records that the changes of `plan` may concern. Returns false after a storage error.
 pub async fn find_missing_objects(state: &Arc<State>, plan: &RepairPlan) -> bool {
     let view = state.get_view();
-    let is_doubtful = |record: &ObjectRecord| {
-        let holders = &record.placement.holders;
+    let is_doubtful = |(hash, record): &(Hash, ObjectRecord)| {
         plan.contains(state.local_index)
-            || !has_original_holder(&view, record)
-            || holders.iter().any(|node| plan.contains(*node))
+            || record.get_layout() == Layout::Replicas
+                && !has_original_holders(&view, *hash, record)
+            || record.list_holders().any(|node| plan.contains(node))
     };
     let (mut pacer, mut next_key) = (Pacer::for_plan(plan), Some(Hash::default()));
     while let Some(start) = next_key {
@@ -184,7 +240,13 @@ pub async fn find_missing_objects(state: &Arc<State>, plan: &RepairPlan) -> bool
         next_key = page.get(PAGE_RECORD_COUNT - 1).and_then(|(key, _)| key.get_successor());
         pacer.reserve_bytes(state, page.len() as u64 * CHECKING_COST_BYTES).await;
         let records = page.iter().filter_map(|(key, bytes)| Some((*key, Record::decode(bytes)?)));
-        state.check_records(records.filter(|(_, record)| is_doubtful(record)).collect()).await;
+        let records = Vec::from_iter(records.filter(is_doubtful));
+        for (hash, record) in &records {
+            if record.get_layout() == Layout::Stripes && !state.is_revoked(*hash, record) {
+                state.stripes.queue.lock().request_check(*hash);
+            }
+        }
+        state.check_records(records).await;
     }
     true
 }
@@ -240,10 +302,9 @@ impl Replication {
             let mut records: Vec<_> = found.collect();
             let mut results = state.probe_copies(&records).await.into_iter();
             records.retain(|_| results.next() == Some(Availability::Lost));
-            for (_, ObjectRecord { placement, .. }) in &mut records {
-                let increment = u32::from(!placement.holders.is_empty());
-                placement.generation = placement.generation.saturating_add(increment);
-                placement.holders.clear();
+            for (_, record) in &mut records {
+                record.placement.clear_holders();
+                record.clear_stripe();
             }
             if state.write_records(records.clone()).await.is_ok() {
                 state.check_records(records).await;

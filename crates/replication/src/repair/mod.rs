@@ -26,15 +26,17 @@ mod records;
 mod scrub;
 
 pub use confirmation::RepairTracker;
+pub use objects::ReplicaScanner;
+pub use pacer::Pacer;
 
 use crate::messages::RequestRepair;
 use crate::placement::Router;
 use crate::records::TableId;
 use crate::state::State;
+use crate::stripes::StripeStatus;
 use crate::{Health, TransferMeter};
 use changes::{Cause, Changes, Onset, RepairPlan};
 use hashfold_model::{ChangeId, Hash, HashRangeSet, Map, MemberRole, NodeIndex};
-use pacer::Pacer;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::atomic::{
@@ -74,7 +76,7 @@ pub struct RepairState {
     /// Set by foreground work, and cleared by each pacing decision.
     is_busy: AtomicBool,
     busy_until: Mutex<Option<Instant>>,
-    copied_bytes: TransferMeter,
+    pub copied_bytes: TransferMeter,
     /// The counts that passes maintain.
     health: Mutex<Health>,
 }
@@ -99,6 +101,10 @@ impl RepairState {
 
     pub fn request_object_handoff(&self) {
         self.object_handoff.request.notify_one();
+    }
+
+    pub fn count_corrupt_copy(&self) {
+        self.health.lock().corrupt_copy_count += 1;
     }
 
     pub fn is_dropping_object(&self, hash: &Hash) -> bool {
@@ -212,12 +218,24 @@ impl State {
             &repair.watched_view_version,
             &repair.record_handoff.counted_view_version,
             &repair.object_handoff.counted_view_version,
+            &self.stripes.scanned_view_version,
         ];
         let is_outdated = versions.iter().any(|version| version.load(SeqCst) < view_version);
         let has_requests = Arc::strong_count(&repair.pending_requests) > 1;
         let change_count = repair.changes.lock().get_count();
         let missing_object_count = repair.missing_objects.lock().len() as u64;
+        // In this order, since each of these ends only after it has filled the next.
+        let is_check_due = self.stripes.is_full_check_due.load(SeqCst);
+        let (health, stripes) = (*repair.health.lock(), self.stripes.queue.lock());
+        let has_requests =
+            has_requests || is_check_due || stripes.count_blobs(StripeStatus::Unchecked) > 0;
         Health {
+            under_replicated_object_count: health.under_replicated_object_count
+                + stripes.count_blobs(StripeStatus::Degraded),
+            misplaced_object_count: health.misplaced_object_count
+                + stripes.count_blobs(StripeStatus::Misplaced),
+            unconverted_object_count: stripes.count_blobs(StripeStatus::Unconverted),
+            shard_count: usage.shard_count,
             durable_object_count: usage.durable_count,
             durable_bytes: usage.durable_bytes,
             pending_repair_count: change_count.max((is_outdated || has_requests).into()),
@@ -225,7 +243,7 @@ impl State {
             repair_bytes: self.repair.copied_bytes.get_byte_count(),
             sent_bytes: self.transfers.sent_bytes.get_byte_count(),
             received_bytes: self.transfers.received_bytes.get_byte_count(),
-            ..*self.repair.health.lock()
+            ..health
         }
     }
 
@@ -250,7 +268,9 @@ impl State {
 impl crate::Replication {
     /// The nodes whose changes this one has yet to repair, or to check for missing objects.
     pub fn list_unrepaired_nodes(&self) -> Vec<NodeIndex> {
-        self.state.repair.changes.lock().list_nodes()
+        let mut nodes = self.state.repair.changes.lock().list_nodes();
+        nodes.extend(self.state.stripes.queue.lock().list_absent_nodes());
+        nodes
     }
 
     /// Starts the comparisons with restarted nodes now, because an operator waits for them.
@@ -335,6 +355,9 @@ async fn run_pass(state: &Arc<State>, plan: &RepairPlan) -> bool {
         // Records first: they are small, and objects are found through them.
         failed_ranges = records::repair_records(state, &router, plan).await;
         failed_ranges = failed_ranges.union(&objects::repair_objects(state, router, plan).await);
+    }
+    if plan.contains(state.local_index) && state.store.get_usage().shard_count > 0 {
+        state.stripes.is_full_check_due.store(true, SeqCst);
     }
     let has_checked_records =
         !plan.has_due_changes() || missing::find_missing_objects(state, plan).await;

@@ -10,9 +10,11 @@ use crate::objects::{ObjectRecord, Offer, Placement};
 use crate::placement::{Router, SEARCH_WIDTH, SegmentCache};
 use crate::quorum::split_by_size;
 use crate::state::{State, log_storage_error};
+use crate::stripes::StripeStatus;
 use crate::transfer::estimate_length;
 use hashfold_model::{
-    Handle, Hash, HashRangeSet, Map, MemberRole, NodeIndex, NodeList, Position, REPLICA_COUNT, Set,
+    Handle, Hash, HashRangeSet, Layout, Map, MemberRole, NodeIndex, NodeList, Position,
+    REPLICA_COUNT, Set,
 };
 use hashfold_store::Replica;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -259,7 +261,14 @@ impl<'a> Pass<'a> {
         let objects = replicas.iter().zip(&records).map(|(replica, record)| {
             // The record decides, so that copies from two uploads converge on one position.
             let position =
-                record.as_ref().map_or(replica.position, |record| record.placement.position);
+                record.as_ref().map_or(replica.position, ObjectRecord::get_replica_position);
+            if record.as_ref().is_some_and(|record| record.get_layout() == Layout::Stripes) {
+                state
+                    .stripes
+                    .queue
+                    .lock()
+                    .insert_blob(replica.handle.hash, StripeStatus::Unchecked);
+            }
             (replica.handle, position, holders.get(position).clone())
         });
         let objects: Vec<(Handle, Position, NodeList)> = objects.collect();

@@ -23,10 +23,14 @@ impl Pacer {
     }
 
     pub fn for_plan(plan: &RepairPlan) -> Self {
-        match plan.has_data_loss {
-            true => Self { busy_rate_divisor: URGENT_BUSY_RATE_DIVISOR, ..Self::new() },
-            false => Self::new(),
-        }
+        let mut pacer = Self::new();
+        pacer.set_urgency(plan.has_data_loss);
+        pacer
+    }
+
+    pub fn set_urgency(&mut self, is_urgent: bool) {
+        self.busy_rate_divisor =
+            if is_urgent { URGENT_BUSY_RATE_DIVISOR } else { BUSY_RATE_DIVISOR };
     }
 
     /// Waits until earlier work is paid for, and charges `size_bytes` to the next call.

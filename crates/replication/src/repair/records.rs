@@ -5,14 +5,16 @@ pub(super) mod substitutes;
 use super::changes::RepairPlan;
 use super::{Pacer, TABLES};
 use crate::messages::{CompareRecords, Comparison, WriteRecords};
-use crate::placement::Router;
+use crate::placement::{Router, is_extra_holder};
 use crate::records::{ESTIMATED_RECORD_BYTES, EntryPacker, TableId};
 use crate::state::{CallFailure, State, log_storage_error};
 use bytes::Bytes;
 use futures::future::join_all;
-use hashfold_model::{Hash, HashRange, HashRangeSet, NodeIndex, NodeList, Position, Set};
+use hashfold_model::{
+    Hash, HashRange, HashRangeSet, NodeIndex, NodeList, Position, REPLICA_COUNT, Set,
+};
 use hashfold_store::Update;
-use std::{mem::take, sync::Arc};
+use std::{collections::BTreeMap, mem::take, sync::Arc};
 use substitutes::{Failures, Targets};
 
 const PAGE_RECORD_COUNT: usize = 8192;
@@ -33,6 +35,17 @@ fn compute_fingerprint((key, value): &Entry) -> u64 {
 
 fn compute_digest(fingerprints: &[u64]) -> u64 {
     fingerprints.iter().fold(0, |sum, fingerprint| sum.wrapping_add(*fingerprint))
+}
+
+fn group_by_copy_count(
+    table: TableId,
+    entries: impl IntoIterator<Item = Entry>,
+) -> BTreeMap<usize, Vec<Entry>> {
+    let mut groups = BTreeMap::<usize, Vec<Entry>>::new();
+    for entry in entries {
+        groups.entry(table.read_copy_count(&entry.1)).or_default().push(entry);
+    }
+    groups
 }
 
 /// Reads ascending ranges of one table, so that neighbouring short ranges share a scan.
@@ -114,23 +127,28 @@ pub async fn hand_off_records(state: Arc<State>, router: Router) -> bool {
                 continue;
             }
             let targets = Targets::new(&router, range.0, Some(state.local_index));
-            let mut is_empty = has_enough_holders && targets.may_accept(&failed_nodes);
-            while is_empty {
-                match scanner.read_page(range).await {
-                    Some(page) if page.is_empty() => break,
-                    Some(page) => {
-                        is_empty =
-                            hand_off_page(&state, &router, table, page, &targets, &mut failed_nodes)
-                                .await
+            let mut is_placed = has_enough_holders && targets.may_accept(&failed_nodes);
+            let mut has_extra_copies = false;
+            while is_placed {
+                let page = scanner.read_page(range).await;
+                is_placed = page.is_some();
+                let Some(page) = page.filter(|page| !page.is_empty()) else { break };
+                for (copy_count, page) in group_by_copy_count(table, page) {
+                    if is_extra_holder(router.view(), state.local_index, range.0, copy_count) {
+                        has_extra_copies = true;
+                        continue;
                     }
-                    None => is_empty = false,
+                    let targets = targets.with_copy_count(copy_count);
+                    is_placed &=
+                        hand_off_page(&state, &router, table, page, &targets, &mut failed_nodes)
+                            .await;
                 }
             }
-            if is_empty {
-                state.get_table(table).populated_ranges.lock().remove(range, version);
-            } else {
+            if !is_placed {
                 misplaced_count += 1;
                 under_replicated_count += u64::from(is_under_replicated);
+            } else if !has_extra_copies {
+                state.get_table(table).populated_ranges.lock().remove(range, version);
             }
         }
     }
@@ -251,23 +269,47 @@ async fn repair_pages(
 ) -> Vec<(HashRange, Option<NodeList>)> {
     let skipped_nodes = &*failed_nodes;
     let repairs = pages.into_iter().map(|(page, range)| async move {
-        let size_bytes = page.len() as u64 * ESTIMATED_RECORD_BYTES;
-        let compute = |_: &Arc<State>| (page.iter().map(compute_fingerprint).collect(), page);
-        let (fingerprints, page): (Vec<u64>, _) = state.run_work(size_bytes, compute).await;
-        let (page, fingerprints) = (&page, &fingerprints);
-        let send = |node: NodeIndex| async move {
-            match node == state.local_index {
-                true => state.sync_records(table).await.ok_or(CallFailure::Refused),
-                false => repair_page(state, node, table, page, fingerprints).await,
-            }
-        };
         let targets = Targets::new(router, range.0, None);
-        let (replicas, failures) = targets.send_page(skipped_nodes, send).await;
+        let extra = page.iter().filter(|(_, value)| table.read_copy_count(value) > REPLICA_COUNT);
+        let extra_pages = group_by_copy_count(table, extra.cloned());
+        let (mut replicas, mut failures) =
+            store_page(state, table, page, &targets, &[], skipped_nodes).await;
+        for (copy_count, page) in extra_pages {
+            let Some(repaired_nodes) = &replicas else { break };
+            let targets = targets.with_copy_count(copy_count);
+            let (nodes, new_failures) =
+                store_page(state, table, page, &targets, repaired_nodes, skipped_nodes).await;
+            replicas = nodes.and(replicas);
+            failures.extend(new_failures);
+        }
         ((range, replicas), failures)
     });
     let (results, failures): (Vec<_>, Vec<_>) = join_all(repairs).await.into_iter().unzip();
     failures.into_iter().for_each(|failures| failed_nodes.extend(failures));
     results
+}
+
+/// Stores `page` on `targets`, of which `repaired_nodes` have it already.
+async fn store_page(
+    state: &Arc<State>,
+    table: TableId,
+    page: Vec<Entry>,
+    targets: &Targets<'_>,
+    repaired_nodes: &[NodeIndex],
+    skipped_nodes: &Failures,
+) -> (Option<NodeList>, Failures) {
+    let size_bytes = page.len() as u64 * ESTIMATED_RECORD_BYTES;
+    let compute = |_: &Arc<State>| (page.iter().map(compute_fingerprint).collect(), page);
+    let (fingerprints, page): (Vec<u64>, _) = state.run_work(size_bytes, compute).await;
+    let (page, fingerprints) = (&page, &fingerprints);
+    let send = |node: NodeIndex| async move {
+        match node == state.local_index {
+            _ if repaired_nodes.contains(&node) => Ok(()),
+            true => state.sync_records(table).await.ok_or(CallFailure::Refused),
+            false => repair_page(state, node, table, page, fingerprints).await,
+        }
+    };
+    targets.send_page(skipped_nodes, send).await
 }
 
 /// Sends `node` the records of `page` that it lacks.

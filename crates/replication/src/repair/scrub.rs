@@ -79,7 +79,7 @@ async fn replace_corrupt_copies(state: Arc<State>, mut losses: Receiver<Replica>
         let is_replaced = match loss {
             Ok(Replica { handle, position }) => {
                 tracing::warn!(hash = %handle.hash, "replacing a corrupt copy");
-                state.repair.health.lock().corrupt_copy_count += 1;
+                state.repair.count_corrupt_copy();
                 let sources = state.get_view().select_holders(position);
                 let offers = Arc::new([Offer::from_nodes(handle, position, sources)]);
                 let rejected = state.send_offers(state.local_index, offers, Arc::new([0])).await;
@@ -96,7 +96,7 @@ async fn replace_corrupt_copies(state: Arc<State>, mut losses: Receiver<Replica>
     }
 }
 
-/// Verifies the copies whose hashes start with one of `first_bytes`. Returns false after a storage
+/// Verifies the copies and shards whose hashes start with one of `first_bytes`. Returns false after a storage
 /// error.
 async fn verify_copies(
     state: &Arc<State>,
@@ -106,6 +106,16 @@ async fn verify_copies(
     let (mut pacer, mut scanner, mut is_complete) = (Pacer::new(), ReplicaScanner::new(), true);
     let mut start = Hash::default();
     start.0[0] = *first_bytes.start();
+    for shard in state.iterate_shard_pages(start).flatten() {
+        if !first_bytes.contains(&shard.stripe.handle.hash.0[0]) {
+            break;
+        }
+        pacer
+            .reserve_bytes(state, shard.stripe.get_shard_bytes().saturating_mul(rate_divisor))
+            .await;
+        let verify = move |state: &Arc<State>| state.store.verify_shard(&shard.get_id());
+        is_complete &= log_storage_error(state.run_blocking(verify).await).is_some();
+    }
     scanner.next_hash = Some(start);
     while let Some(page) = scanner.read_page(state).await {
         for Replica { handle, .. } in page {

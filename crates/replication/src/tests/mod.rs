@@ -13,6 +13,7 @@ mod overload;
 mod quotas;
 mod records;
 mod repair;
+mod stripes;
 mod transfers;
 
 /// Callers spawn these futures, and the compiler checks `Send` only where one is used.

@@ -38,11 +38,19 @@ impl State {
     /// Returns `download` if it is not finished.
     pub(super) async fn download_blob(
         self: &Arc<Self>,
-        mut download: Download,
+        download: Download,
         meter: &TransferMeter,
     ) -> Option<Download> {
         // Taken before joining a broadcast tree, so that every member of a tree makes progress.
         let _permit = self.transfers.blob_permits.acquire().await;
+        self.download_from_sources(download, meter).await
+    }
+
+    pub(super) async fn download_from_sources(
+        self: &Arc<Self>,
+        mut download: Download,
+        meter: &TransferMeter,
+    ) -> Option<Download> {
         while let Some((node, mode)) = download.sources.pop() {
             let wait_for_hedge = || {
                 self.wait_for_hedge((node, mode), CHUNK_BYTES, || self.list_alternatives(&download))
@@ -132,7 +140,7 @@ impl State {
     }
 
     /// Keeps the chunks that an earlier source supplied.
-    async fn open_writer(
+    pub(super) async fn open_writer(
         self: &Arc<Self>,
         download: &Download,
         chunk_hashes: &ChunkHashes,

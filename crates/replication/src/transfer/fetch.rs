@@ -5,9 +5,10 @@ use crate::messages::ReadMode;
 use crate::objects::ObjectRecord;
 use crate::placement::may_query_down_nodes;
 use crate::state::{State, log_storage_error};
+use crate::stripes::StripeLocation;
 use crate::{Missing, Replication};
-use futures::{StreamExt, stream::FuturesUnordered};
-use hashfold_model::{Handle, Hash, Kind, Location, NodeIndex, NodeList};
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use hashfold_model::{Handle, Hash, Kind, Layout, Location, Map, NodeIndex, NodeList};
 use hashfold_store::is_large_blob;
 use hashfold_transport::watch;
 use std::{collections::hash_map::Entry, sync::Arc};
@@ -132,7 +133,7 @@ impl State {
     }
 
     /// A call to a peer that is known to be unreachable fails quickly, so either source suffices.
-    pub(super) fn may_answer(&self, node: NodeIndex) -> bool {
+    pub fn may_answer(&self, node: NodeIndex) -> bool {
         let view = self.get_view();
         let may_be_running = || may_query_down_nodes(&view) && self.transport.is_reachable(node);
         node != self.local_index && (view.is_up(node) || may_be_running())
@@ -167,13 +168,17 @@ impl State {
             if downloads.is_empty() {
                 return;
             }
-            let hashes: Vec<Hash> = downloads.iter().map(|download| download.handle.hash).collect();
-            for (download, nodes) in
-                downloads.iter_mut().zip(self.find_sources(stage, &hashes).await)
-            {
+            let handles = Vec::from_iter(downloads.iter().map(|download| download.handle));
+            let (sources, stripes) = self.find_sources(stage, &handles).await;
+            for (download, nodes) in downloads.iter_mut().zip(sources) {
                 self.set_sources(download, &nodes);
             }
-            downloads = self.try_sources(downloads, &meter).await;
+            let mut decodings = Vec::new();
+            for download in self.try_sources(downloads, &meter).await {
+                let location = stripes.get(&download.handle.hash);
+                decodings.push(self.download_stripe(download, location, &meter));
+            }
+            downloads = join_all(decodings).await.into_iter().flatten().collect();
         }
         for download in downloads {
             // The node may have produced or received the object meanwhile.
@@ -213,20 +218,38 @@ impl State {
         download.progress.send_replace(Progress::Finished { is_stored });
     }
 
-    /// Returns candidate nodes for each hash.
+    /// Returns the nodes that may have a plain copy of each object, and the stripes that it has found.
     pub(super) async fn find_sources(
         self: &Arc<Self>,
         stage: SearchStage,
-        hashes: &[Hash],
-    ) -> Vec<NodeList> {
-        if matches!(stage, SearchStage::Everyone) {
-            return self.search_every_node(hashes).await;
-        }
-        let records = self.read_records::<ObjectRecord>(hashes).await;
-        let view = self.get_view();
-        let list_nodes = |ObjectRecord { placement, .. }| {
-            placement.holders.into_iter().chain(view.select_holders(placement.position)).collect()
+        handles: &[Handle],
+    ) -> (Vec<NodeList>, Map<Hash, StripeLocation>) {
+        let locate_stripes = |hashes: &[Hash], records: &[Option<ObjectRecord>]| {
+            let records = hashes.iter().zip(records);
+            records
+                .filter_map(|(hash, record)| Some((*hash, record.as_ref()?.locate_stripe(*hash)?)))
+                .collect()
         };
-        records.into_iter().map(|record| record.map(list_nodes).unwrap_or_default()).collect()
+        let hashes = Vec::from_iter(handles.iter().map(|handle| handle.hash));
+        if matches!(stage, SearchStage::Everyone) {
+            // The fast read of the previous stage may have missed a stripe.
+            let blobs = handles.iter().filter(|handle| self.may_be_striped(handle));
+            let blob_hashes = Vec::from_iter(blobs.map(|handle| handle.hash));
+            let reading = self.read_all_replicas(&blob_hashes, |_| true);
+            let (sources, records) = futures::join!(self.search_every_node(&hashes), reading);
+            return (sources, locate_stripes(&blob_hashes, &records));
+        }
+        let records = self.read_records::<ObjectRecord>(&hashes).await;
+        let (view, stripes) = (self.get_view(), locate_stripes(&hashes, &records));
+        let list_nodes = |record: ObjectRecord| match (record.get_layout(), record.placement) {
+            (Layout::Stripes, placement) => placement.holders,
+            (Layout::Replicas, placement) => placement
+                .holders
+                .into_iter()
+                .chain(view.select_holders(placement.position))
+                .collect(),
+        };
+        let sources = records.into_iter().map(|record| record.map(list_nodes).unwrap_or_default());
+        (sources.collect(), stripes)
     }
 }

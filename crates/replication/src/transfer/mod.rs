@@ -14,6 +14,7 @@ mod range;
 mod server;
 mod small;
 mod streamed;
+mod stripes;
 
 pub use server::register_handlers;
 
@@ -82,7 +83,7 @@ impl Default for TransferState {
 }
 
 impl TransferState {
-    fn count_received_bytes(&self, meter: &TransferMeter, byte_count: usize) {
+    pub fn count_received_bytes(&self, meter: &TransferMeter, byte_count: usize) {
         meter.add_bytes(byte_count);
         self.received_bytes.add_bytes(byte_count);
     }
@@ -116,6 +117,10 @@ impl Download {
     /// Asks the ancestors in turn, and `source` itself if they all fail.
     fn follow_redirect(&mut self, source: NodeIndex, ancestors: &[NodeIndex]) {
         self.sources.push((source, ReadMode::Direct));
+        self.add_ancestors(ancestors);
+    }
+
+    fn add_ancestors(&mut self, ancestors: &[NodeIndex]) {
         self.sources.extend(ancestors.iter().rev().map(|node| (*node, ReadMode::Forwarded)));
     }
 }

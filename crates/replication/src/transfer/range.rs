@@ -10,6 +10,7 @@ use super::hedging::run_until;
 use crate::Missing;
 use crate::messages::ReadMode;
 use crate::state::{State, log_storage_error};
+use crate::stripes::StripeReader;
 use bytes::{Bytes, BytesMut};
 use futures::future::Shared;
 use futures::{FutureExt, StreamExt, channel::oneshot, stream};
@@ -40,8 +41,14 @@ struct OpenBlob {
 }
 
 #[derive(Clone)]
+enum Origin {
+    Node(NodeIndex),
+    Stripe(Arc<StripeReader>),
+}
+
+#[derive(Clone)]
 struct Source {
-    node: NodeIndex,
+    origin: Origin,
     chunk_hashes: ChunkHashes,
 }
 
@@ -126,9 +133,13 @@ impl State {
 
         let run = self.transfers.ranges.lock().take_run(&hash, range.start);
         if let Some((source, run_start)) = run {
-            let hedge = self.wait_for_hedge((source.node, ReadMode::Direct), CHUNK_BYTES, || {
-                blob.holders.clone()
-            });
+            let origin = source.origin.clone();
+            let hedge = async {
+                // The reader of a stripe hedges among its shards.
+                let Origin::Node(node) = origin else { return std::future::pending().await };
+                self.wait_for_hedge((node, ReadMode::Direct), CHUNK_BYTES, || blob.holders.clone())
+                    .await
+            };
             match run_until(self.read_remote_range(source, run_start, &range, meter), hedge)
                 .await
                 .flatten()
@@ -147,7 +158,7 @@ impl State {
                     let opening = self.open_blob(node, blob.handle, ReadMode::Direct).await?;
                     let Opening::ChunkHashes(chunk_hashes) = opening else { return None };
                     self.read_remote_range(
-                        Source { node, chunk_hashes },
+                        Source { origin: Origin::Node(node), chunk_hashes },
                         range.start,
                         &range,
                         meter,
@@ -164,7 +175,18 @@ impl State {
                 self.transfers.ranges.lock().remove_blob(&hash);
             }
             let stage = stages.next().ok_or(Missing(hash))?;
-            nodes = self.find_sources(stage, &[hash]).await.pop().unwrap_or_default();
+            let (mut sources, stripes) = self.find_sources(stage, &[blob.handle]).await;
+            nodes = sources.pop().unwrap_or_default();
+            if let Some(location) = stripes.get(&hash)
+                && let Some(reader) = Box::pin(self.open_stripe(location)).await
+            {
+                let chunk_hashes = reader.chunk_hashes.clone();
+                let source = Source { origin: Origin::Stripe(Arc::new(reader)), chunk_hashes };
+                match self.read_remote_range(source, range.start, &range, meter).await {
+                    Some(bytes) => return Ok(bytes),
+                    None => self.transfers.ranges.lock().remove_blob(&hash),
+                }
+            }
         }
     }
 
@@ -253,10 +275,18 @@ impl State {
         }
         cache.chunks.push_back((hash, index, chunk.clone()));
         drop(cache);
-        let (state, Source { node, chunk_hashes }, meter) =
+        let (state, Source { origin, chunk_hashes }, meter) =
             (self.clone(), source.clone(), meter.clone());
         self.tasks.spawn(async move {
-            let Some(bytes) = state.request_chunk(node, hash, index, &meter).await else { return };
+            let (node, bytes) = match &origin {
+                Origin::Node(node) => {
+                    (Some(*node), state.request_chunk(*node, hash, index, &meter).await)
+                }
+                Origin::Stripe(reader) => {
+                    (None, Box::pin(state.read_striped_chunk(reader, index, &meter)).await)
+                }
+            };
+            let Some(bytes) = bytes else { return };
             let verify = move || chunk_hashes.verify_chunk(index, &bytes).map(|()| bytes);
             match state.tasks.run_blocking(verify).await {
                 Ok(bytes) => _ = sender.send(bytes),

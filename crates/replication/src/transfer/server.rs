@@ -5,7 +5,7 @@ use crate::messages::{Content, FindObjects, ReadChunk, ReadMode, ReadObjects};
 use crate::state::{State, log_storage_error};
 use bytes::Bytes;
 use futures::future::select_all;
-use hashfold_model::{Hash, Kind, NodeIndex};
+use hashfold_model::{Hash, Kind, NodeIndex, NodeList};
 use hashfold_store::is_large_blob;
 use hashfold_transport::watch;
 use std::{sync::Arc, time::Duration};
@@ -71,6 +71,13 @@ impl State {
         self.transfers.downloads.lock().get(hash).map(|entry| entry.progress.clone())
     }
 
+    /// Returns the nearest live ancestors of `reader` in the object's broadcast tree.
+    pub fn add_broadcast_reader(&self, hash: Hash, size_bytes: u64, reader: NodeIndex) -> NodeList {
+        let view = self.get_view();
+        let is_live = |node| view.is_up(node) && self.transport.is_reachable(node);
+        self.transfers.trees.lock().add_reader(hash, size_bytes, reader, is_live)
+    }
+
     fn read_content(&self, hash: &Hash, reader: NodeIndex, mode: ReadMode) -> Option<Content> {
         if mode == ReadMode::Forwarded
             && let Some(progress) = self.find_download(hash)
@@ -89,10 +96,7 @@ impl State {
         let object = if handle.kind == Kind::Blob { None } else { Some(read_object()?) };
         let size_bytes = object.as_ref().map_or(handle.size, |object| object.bytes().len() as u64);
         if mode == ReadMode::Redirectable && size_bytes >= MIN_BROADCAST_BYTES {
-            let view = self.get_view();
-            let is_live = |node| view.is_up(node) && self.transport.is_reachable(node);
-            let ancestors =
-                self.transfers.trees.lock().add_reader(*hash, size_bytes, reader, is_live);
+            let ancestors = self.add_broadcast_reader(*hash, size_bytes, reader);
             if !ancestors.is_empty() {
                 return Some(Content::Redirect(ancestors));
             }

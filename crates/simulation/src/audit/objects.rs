@@ -7,6 +7,7 @@ use crate::cluster::wait_until;
 use crate::dataset::Upload;
 use crate::engine::generate_blob;
 use crate::scenario::TENANTS;
+use crate::stripes::is_stored_durably;
 use hashfold_control::{Attachment, JobEnd, JobEntry};
 use hashfold_model::{Handle, Hash, Set, TenantId};
 use hashfold_oracle::Expectation;
@@ -65,9 +66,7 @@ impl Audit {
         let (checker, survivors) = (self.cluster.checker.clone(), self.list_survivors());
         let readable = Vec::from_iter(checker.list_readable_objects());
         // A read may be served from a cache.
-        let lost = readable
-            .iter()
-            .find(|(_, hash)| !survivors.iter().any(|node| node.store().is_durable(hash)));
+        let lost = readable.iter().find(|(_, hash)| !is_stored_durably(&survivors, hash));
         if let Some((tenant, hash)) = lost {
             return Err((
                 Promise::Durability,
@@ -149,8 +148,10 @@ impl Audit {
         let find_copy = || {
             survivors.iter().filter(|node| node.control().is_ready()).find_map(|node| {
                 let copies = node.store().list_replicas(Hash::default(), MAX_COPY_COUNT).ok()?;
-                let copy = copies.into_iter().find(|copy| !reports.contains(&copy.handle.hash))?;
-                Some((node, copy.handle))
+                let shards = node.store().list_shards(Hash::default(), MAX_COPY_COUNT);
+                let mut handles = (copies.iter().map(|copy| copy.handle))
+                    .chain(shards.iter().map(|shard| shard.stripe.handle));
+                Some((node, handles.find(|handle| !reports.contains(&handle.hash))?))
             })
         };
         wait_until(RECLAMATION_TIMEOUT, || find_copy().is_none()).await;
@@ -166,8 +167,7 @@ impl Audit {
             );
             return Err((Promise::Deletion, description));
         }
-        let has_copy = |hash: &Hash| survivors.iter().any(|node| node.store().is_durable(hash));
-        match reports.iter().find(|hash| !has_copy(hash)) {
+        match reports.iter().find(|hash| !is_stored_durably(&survivors, hash)) {
             Some(hash) => Err((Promise::Durability, format!("report {hash} has no durable copy"))),
             None => Ok(()),
         }

@@ -4,6 +4,7 @@ use super::{FaultInjector, RECOVERY_TIMEOUT};
 use crate::checker::Promise;
 use crate::client::Result;
 use crate::cluster::StopKind;
+use crate::stripes::count_fatal_failures;
 use hashfold_model::{NodeIndex, REPLICA_COUNT};
 use hashfold_node::Node;
 use std::time::Duration;
@@ -40,10 +41,10 @@ impl FaultInjector {
         let nodes = self.cluster.list_running_nodes();
         let stopped_count = self.cluster.list_machines().len() - nodes.len();
         for (_, hash) in objects {
-            let copy_count = nodes.iter().filter(|node| node.store().is_durable(&hash)).count();
-            if copy_count + stopped_count < REPLICA_COUNT {
+            let failure_count = count_fatal_failures(&nodes, stopped_count, &hash);
+            if failure_count < REPLICA_COUNT {
                 let description =
-                    format!("node {index} may stop, but {hash} has {copy_count} copies");
+                    format!("node {index} may stop, but {failure_count} failures lose {hash}");
                 checker.report_violation(Promise::Durability, description);
                 break;
             }

@@ -28,6 +28,7 @@ use crate::engine::generate_blob;
 use crate::faults::{RECOVERY_TIMEOUT, is_ready_voter};
 use crate::random::Random;
 use crate::scenario::Scenario;
+use crate::stripes::is_stored_durably;
 use crate::workload::Workload;
 use hashfold_model::{Hash, JobId, NodeIndex, Position, TenantId};
 use hashfold_oracle::Expectation;
@@ -203,7 +204,7 @@ impl Script {
         sleep(SWEEP_DURATION).await;
         let nodes = self.cluster.list_running_nodes();
         for (tenant, hash) in self.cluster.checker.list_readable_objects() {
-            if !nodes.iter().any(|node| node.store().is_durable(&hash)) {
+            if !is_stored_durably(&nodes, &hash) {
                 return Err(format!("object {hash} of {tenant:?} has no durable copy"));
             }
             self.client.read_object(tenant, hash).await?;

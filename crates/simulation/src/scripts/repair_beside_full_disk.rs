@@ -4,6 +4,7 @@ use super::{OWNER, Script, list_root_hashes};
 use crate::client::Result;
 use crate::cluster::wait_until;
 use crate::faults::RECOVERY_TIMEOUT;
+use crate::stripes::count_fatal_failures;
 use hashfold_model::{Hash, REPLICA_COUNT};
 use hashfold_node::Node;
 
@@ -27,10 +28,8 @@ impl Script {
             self.cluster.get_disk(*index).wipe();
             self.start_nodes(&[*index]).await?;
             let running_nodes = self.cluster.list_running_nodes();
-            let has_copies = |hash: &Hash| {
-                let holders = running_nodes.iter().filter(|node| node.store().is_durable(hash));
-                holders.count() >= REPLICA_COUNT
-            };
+            let has_copies =
+                |hash: &Hash| count_fatal_failures(&running_nodes, 0, hash) >= REPLICA_COUNT;
             let is_idle = |node: &Node| node.get_health_report().count_pending_repairs() == 0;
             let is_repaired = || hashes.iter().all(has_copies) && running_nodes.iter().all(is_idle);
             if !wait_until(RECOVERY_TIMEOUT, is_repaired).await {

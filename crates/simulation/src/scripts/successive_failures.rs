@@ -37,7 +37,7 @@ impl Script {
         self.check_deleted_objects().await?;
         let is_collected = || {
             let nodes = self.cluster.list_running_nodes();
-            !nodes.iter().any(|node| hashes.iter().any(|hash| node.store().is_durable(hash)))
+            !nodes.iter().any(|node| hashes.iter().any(|hash| node.store().has_durable_data(hash)))
         };
         if !wait_until(RECOVERY_TIMEOUT, is_collected).await {
             return Err("the copies of deleted objects are not collected".into());

@@ -128,3 +128,15 @@ fn a_removed_node_stops_coordinating_its_jobs() {
     let options = Options { scenario: Some(Scenario::RemovedCoordinator), ..Options::default() };
     assert_no_violation(&collect_reports(0..12, &options));
 }
+
+#[test]
+fn stripes_survive_the_scripts_that_move_or_lose_disks() {
+    use Scenario::*;
+    for scenario in [Restore, LostDomain, InterruptedRemoval, FailuresAfterRepair] {
+        let options =
+            Options { scenario: Some(scenario), uses_stripes: true, ..Options::default() };
+        let reports = collect_reports(0..4, &options);
+        assert_no_violation(&reports);
+        assert!(reports.iter().any(|report| report.max_shard_count > 0));
+    }
+}

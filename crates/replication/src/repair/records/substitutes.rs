@@ -49,16 +49,23 @@ pub struct Targets<'a> {
     position: Position,
     /// Starts with the holders.
     candidates: NodeList,
+    copy_count: usize,
 }
 
 impl<'a> Targets<'a> {
     /// `last_node` must not be a holder.
     pub fn new(router: &'a Router, position: Position, last_node: Option<NodeIndex>) -> Self {
-        Self { router, position, candidates: list_candidates(router.view(), position, last_node) }
+        let candidates = list_candidates(router.view(), position, last_node);
+        Self { router, position, candidates, copy_count: REPLICA_COUNT }
+    }
+
+    /// The destinations of the segment's records that need `copy_count` copies.
+    pub fn with_copy_count(&self, copy_count: usize) -> Self {
+        Self { candidates: self.candidates.clone(), copy_count, ..*self }
     }
 
     fn get_holders(&self) -> &[NodeIndex] {
-        &self.candidates[..REPLICA_COUNT.min(self.candidates.len())]
+        &self.candidates[..self.copy_count.min(self.candidates.len())]
     }
 
     pub fn may_accept(&self, failures: &Failures) -> bool {

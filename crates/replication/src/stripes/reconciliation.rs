@@ -1,0 +1,344 @@
+//! Brings each queued blob to its layout: it repairs, hands off and converts stripes.
+//!
+//! Any node may check a blob. It asks the blob's builder to create what is missing, and the holders of
+//! surplus parts to drop those. It checks again until it sees the result, so no request has to arrive.
+
+use super::StripeStatus::{self, Deferred, Degraded, Misplaced, Unconverted};
+use super::StripeSurvey;
+use super::messages::RequestReconciliation;
+use crate::objects::{Grant, ObjectRecord};
+use crate::repair::Pacer;
+use crate::state::State;
+use futures::{StreamExt, stream};
+use hashfold_model::{
+    ClusterView, Hash, Kind, Layout, Map, Member, MemberRole, NodeIndex, NodeList, Position,
+    REPLICA_COUNT, StoragePolicy, Stripe,
+};
+use std::{mem::take, sync::Arc, time::Duration};
+use tokio::time::{Instant, sleep};
+
+const BATCH_BLOB_COUNT: usize = 128;
+const CONCURRENT_BLOB_COUNT: usize = 4;
+/// What checking one blob with its holders counts toward the rate limit.
+const CHECKING_COST_BYTES: u64 = 16 << 10;
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// A rebuilt shard costs many times its size in reads. So a stripe that still tolerates more failures
+/// than replicas do waits this many grace periods for a holder that is down.
+const EXTENDED_GRACE_FACTOR: u32 = 15;
+
+/// `None` if this node has nothing left to do for a blob.
+type Outcome = Option<StripeStatus>;
+
+impl State {
+    /// Has `nodes` check the blob soon. With `has_changed`, they skip their retry delay.
+    fn request_reconciliation(&self, hash: Hash, nodes: NodeList, has_changed: bool) {
+        let mut queue = self.stripes.queue.lock();
+        for node in nodes.into_iter().filter(|node| has_changed || *node != self.local_index) {
+            *queue.unsent_requests.entry(node).or_default().entry(hash).or_default() |= has_changed;
+        }
+    }
+
+    /// Tells `nodes` that their parts of the blob may be surplus now.
+    pub fn announce_layout_change(&self, hash: Hash, nodes: NodeList) {
+        self.request_reconciliation(hash, nodes, true);
+    }
+
+    fn send_reconciliation_requests(self: &Arc<Self>) {
+        let requests = take(&mut self.stripes.queue.lock().unsent_requests);
+        for (node, blobs) in requests.into_iter().filter(|(node, _)| self.get_view().is_up(*node)) {
+            let (state, blobs) = (self.clone(), Vec::from_iter(blobs));
+            let size_bytes = size_of_val(&blobs[..]) as u64;
+            self.tasks.spawn(async move {
+                state.call(node, RequestReconciliation { blobs }, size_bytes).await;
+            });
+        }
+    }
+
+    /// Whether replicas on `nodes` make an object at `position` durable.
+    pub(super) fn are_replicas_sufficient(&self, position: Position, nodes: &[NodeIndex]) -> bool {
+        let (router, mut nodes) = (self.create_router(), NodeList::from_slice(nodes));
+        let view = router.view();
+        nodes.retain(|node| view.find_member(*node).is_some_and(Member::can_hold_replicas));
+        nodes.len() >= router.get_required_count(view.select_holders(position).len())
+            && !view.lacks_domain_spread(position, &nodes)
+    }
+}
+
+pub async fn run_reconciliations(state: Arc<State>) {
+    let mut reconciler = Reconciler {
+        view: Arc::default(),
+        policy: StoragePolicy::default(),
+        failure_times: Map::default(),
+        pacer: tokio::sync::Mutex::new(Pacer::new()),
+        state: state.clone(),
+    };
+    loop {
+        state.send_reconciliation_requests();
+        reconciler.update_view();
+        let is_active =
+            reconciler.view.find_member(state.local_index).is_some_and(Member::can_vote);
+        let hashes =
+            state.stripes.queue.lock().begin_checks(BATCH_BLOB_COUNT * usize::from(is_active));
+        match hashes.is_empty() {
+            true => sleep(POLL_INTERVAL).await,
+            false => reconciler.reconcile_blobs(hashes).await,
+        }
+    }
+}
+
+struct Reconciler {
+    state: Arc<State>,
+    view: Arc<ClusterView>,
+    policy: StoragePolicy,
+    /// When this node first saw each member that is down as down.
+    failure_times: Map<NodeIndex, Instant>,
+    pacer: tokio::sync::Mutex<Pacer>,
+}
+
+impl Reconciler {
+    fn update_view(&mut self) {
+        let view = self.state.get_view();
+        if view.version() != self.view.version() {
+            let get_time =
+                |node| self.failure_times.get(&node).copied().unwrap_or_else(Instant::now);
+            let down_members = view.members().iter().filter(|member| !member.is_up);
+            self.failure_times = down_members.map(|m| (m.index, get_time(m.index))).collect();
+        }
+        (self.view, self.policy) = (view, self.state.get_storage_policy());
+    }
+
+    async fn reserve_bytes(&self, size_bytes: u64, is_urgent: bool) {
+        let mut pacer = self.pacer.lock().await;
+        pacer.set_urgency(is_urgent);
+        pacer.reserve_bytes(&self.state, size_bytes).await;
+    }
+
+    async fn reconcile_blobs(&mut self, hashes: Vec<Hash>) {
+        self.reserve_bytes(hashes.len() as u64 * CHECKING_COST_BYTES, true).await;
+        let results = self.state.search_records::<ObjectRecord>(&hashes, |_| false).await;
+        // The search has ended with a read barrier.
+        self.update_view();
+        let (reconciler, state) = (&*self, &self.state);
+        let (mut records, mut surveys, mut ungranted) = (Vec::new(), Vec::new(), Vec::new());
+        for (hash, (record, status)) in hashes.into_iter().zip(results) {
+            match record {
+                Some(record) if record.kind == Kind::Blob && !state.is_revoked(hash, &record) => {
+                    surveys.push(StripeSurvey::for_record(
+                        &self.view,
+                        hash,
+                        &record,
+                        self.policy.code,
+                    ));
+                    records.push(record);
+                }
+                record => ungranted.push((hash, record, status.is_ok())),
+            }
+        }
+        let checks = state.survey_stripes(surveys).await.into_iter().zip(records);
+        let check_blob = |(survey, record): (StripeSurvey, ObjectRecord)| async move {
+            let (hash, absent_nodes) = (survey.get_hash(), survey.list_absent_holders());
+            let outcome = match reconciler.select_layout(&record) {
+                Layout::Stripes => reconciler.reconcile_stripe(survey, record).await,
+                Layout::Replicas => reconciler.reconcile_replicas(survey, record).await,
+            };
+            tracing::trace!(%hash, ?outcome, "checked the layout of a blob");
+            state.stripes.queue.lock().finish_check(hash, outcome, absent_nodes);
+        };
+        stream::iter(checks).for_each_concurrent(CONCURRENT_BLOB_COUNT, check_blob).await;
+
+        let revoked = ungranted.iter().filter(|(_, record, _)| record.is_some());
+        state.collect_objects(revoked.map(|(hash, ..)| *hash).collect()).await;
+        for (hash, record, is_conclusive) in ungranted {
+            // The sweep collects shards that have no record.
+            let is_pending =
+                !is_conclusive || record.is_some() && state.store.has_durable_data(&hash);
+            let outcome = self.release_draining_node(hash, record.as_ref()).await;
+            let outcome = outcome.or(is_pending.then_some(Deferred));
+            state.stripes.queue.lock().finish_check(hash, outcome, NodeList::new());
+        }
+    }
+
+    fn select_layout(&self, record: &ObjectRecord) -> Layout {
+        let code = record.stripe.as_ref().map_or(self.policy.code, |stripe| stripe.code);
+        if !self.view.can_hold_stripe(code, |member| member.role.is_replica_holder()) {
+            Layout::Replicas
+        } else if self.policy.converts_existing {
+            let is_upload = record.grants.iter().any(Grant::is_sent_by_client);
+            self.policy.select_layout(record.size, is_upload)
+        } else {
+            record.get_layout()
+        }
+    }
+
+    /// For a blob of which no layout can be completed.
+    async fn release_draining_node(&self, hash: Hash, record: Option<&ObjectRecord>) -> Outcome {
+        let member = self.view.find_member(self.state.local_index);
+        let is_draining = member.is_some_and(|member| member.role == MemberRole::Draining);
+        (is_draining && !self.state.evacuate_shards(hash, record).await).then_some(Misplaced)
+    }
+
+    /// Returns whether this node is the blob's builder. Otherwise it asks the builder to act.
+    fn claim_building(&self, survey: &StripeSurvey) -> bool {
+        let builder = survey.select_builder(&self.view);
+        self.state.request_reconciliation(survey.get_hash(), builder.into_iter().collect(), false);
+        builder == Some(self.state.local_index)
+    }
+
+    /// Whether every absent holder is down, and may still be restarting.
+    fn awaits_holders(&self, survey: &StripeSurvey) -> bool {
+        let has_slack = survey.count_tolerated_failures() >= REPLICA_COUNT;
+        let factor = if has_slack { EXTENDED_GRACE_FACTOR } else { 1 };
+        let grace_period = self.state.options.repair_grace_period * factor;
+        let absent_nodes = survey.list_absent_holders();
+        !absent_nodes.is_empty()
+            && absent_nodes.iter().all(|node| {
+                self.view.find_member(*node).is_some_and(|member| member.role == MemberRole::Voter)
+                    && self.failure_times.get(node).is_some_and(|t| t.elapsed() < grace_period)
+            })
+    }
+
+    async fn reconcile_stripe(&self, survey: StripeSurvey, record: ObjectRecord) -> Outcome {
+        let (state, location, hash) = (&self.state, &survey.location, survey.get_hash());
+        let (stripe, assignment) = (location.stripe, survey.assign_shards());
+        let status = match record.get_layout() {
+            Layout::Replicas => Unconverted,
+            Layout::Stripes if survey.list_absent_holders().is_empty() => Misplaced,
+            Layout::Stripes => Degraded,
+        };
+        // A voter that does not answer may only be restarting, and is marked down otherwise.
+        let can_build = !survey.silent_nodes.iter().any(|node| self.view.is_up(*node))
+            || survey.count_tolerated_failures() < REPLICA_COUNT - 1 && status == Degraded;
+        let new_holders = assignment.as_ref().map(|assignment| &assignment.location.holders);
+        let new_holders = new_holders.filter(|holders| can_build && **holders != location.holders);
+        if status == Misplaced && self.view.is_full_stripe(stripe.code, &location.holders) {
+            state.request_reconciliation(hash, survey.list_surplus_holders(), false);
+            // A shard that has just arrived here is about to be recorded.
+            let is_new_holder = !location.holders.contains(&state.local_index)
+                && new_holders.is_some_and(|holders| holders.contains(&state.local_index));
+            if !is_new_holder && !state.drop_parts_outside_stripe(location, &record).await {
+                return Some(Misplaced);
+            }
+            if new_holders.is_none() {
+                let is_substitute = location.holders.contains(&state.local_index)
+                    && !state.is_shard_holder(&self.view, &stripe);
+                return is_substitute.then_some(Deferred);
+            }
+        }
+        if self.awaits_holders(&survey) {
+            return Some(Degraded);
+        }
+        if !survey.is_readable() {
+            return self.reconcile_unreadable_blob(&survey, record).await;
+        }
+        let has_replicas = state
+            .are_replicas_sufficient(record.get_replica_position(), &survey.list_replica_holders());
+        let needs_replicas = !has_replicas
+            && status == Degraded
+            && survey.count_tolerated_failures() < REPLICA_COUNT - 1;
+        let assignment = assignment.as_ref().filter(|_| can_build);
+        if assignment.is_none() && !needs_replicas {
+            return Some(if has_replicas || status == Unconverted { Deferred } else { status });
+        }
+        if self.claim_building(&survey) {
+            let missing_count = assignment.map(|assignment| assignment.missing_indexes.len());
+            let is_built = match missing_count {
+                Some(count) => self.build_stripe(&survey, &record, count as u64).await,
+                None => false,
+            };
+            // Without spare nodes, replicas restore the tolerance of two failures until holders return.
+            if is_built || needs_replicas && self.build_replicas(&survey, record).await {
+                self.announce_change(&survey);
+            }
+        }
+        Some(status)
+    }
+
+    async fn reconcile_replicas(&self, survey: StripeSurvey, mut record: ObjectRecord) -> Outcome {
+        let (state, hash, holders) =
+            (&self.state, survey.get_hash(), survey.list_replica_holders());
+        let is_striped = record.get_layout() == Layout::Stripes;
+        if !is_striped && state.store.find_shards(&hash).is_empty() {
+            return None;
+        }
+        if !survey.is_readable() {
+            return self.reconcile_unreadable_blob(&survey, record).await;
+        }
+        if !is_striped && state.are_replicas_sufficient(record.get_replica_position(), &holders) {
+            let is_dropped = state.drop_replicated_shards(hash, &record, holders).await;
+            return (!is_dropped).then_some(Misplaced);
+        }
+        record.clear_stripe();
+        if self.claim_building(&survey) && self.build_replicas(&survey, record).await {
+            self.announce_change(&survey);
+            state.announce_layout_change(hash, survey.list_shard_holders());
+        }
+        Some(if survey.list_absent_holders().is_empty() { Unconverted } else { Degraded })
+    }
+
+    /// Too few shards are reachable, and no replica. A cached copy may still save the blob.
+    async fn reconcile_unreadable_blob(
+        &self,
+        survey: &StripeSurvey,
+        record: ObjectRecord,
+    ) -> Outcome {
+        let (state, hash) = (&self.state, survey.get_hash());
+        if state.store.find_handle(&hash).is_some() {
+            if self.build_replicas(survey, record).await {
+                self.announce_change(survey);
+            }
+            return Some(Degraded);
+        }
+        if record.get_layout() == Layout::Stripes {
+            self.claim_building(survey);
+            state.check_records(vec![(hash, record.clone())]).await;
+        }
+        let outcome = self.release_draining_node(hash, Some(&record)).await;
+        outcome.or((!survey.silent_nodes.is_empty()).then_some(Degraded))
+    }
+
+    async fn build_stripe(
+        &self,
+        survey: &StripeSurvey,
+        record: &ObjectRecord,
+        missing_count: u64,
+    ) -> bool {
+        let size_bytes = missing_count * survey.location.stripe.get_shard_bytes();
+        self.reserve_bytes(size_bytes, !survey.list_absent_holders().is_empty()).await;
+        let mut survey = survey.clone();
+        survey.prepare_repetition(NodeList::new());
+        let Some(location) = self.state.complete_stripe(survey, false).await else { return false };
+        self.state.repair.copied_bytes.add_bytes(size_bytes as usize);
+        self.state.commit_stripe(location, record.clone()).await.is_ok()
+    }
+
+    /// Stores three replicas, and writes `record` with them.
+    async fn build_replicas(&self, survey: &StripeSurvey, mut record: ObjectRecord) -> bool {
+        let (state, hash, position) =
+            (&self.state, survey.get_hash(), record.get_replica_position());
+        let size_bytes = record.size * (REPLICA_COUNT as u64 - 1);
+        self.reserve_bytes(size_bytes, !survey.list_absent_holders().is_empty()).await;
+        let _pin = state.store.pin(hash);
+        let offer = state.create_replica_offer(&survey.location, position).await;
+        let confirmed_at = Instant::now();
+        let acknowledgements = state.replicate_objects(Arc::new([offer.clone()])).await;
+        let Some(holders) = acknowledgements.get_holders(0) else { return false };
+        state.repair.copied_bytes.add_bytes(size_bytes as usize);
+        record.placement = ObjectRecord::new(offer.handle, position, holders.clone()).placement;
+        state
+            .write_object_records(vec![(hash, record)], confirmed_at, |_| offer.clone())
+            .await
+            .is_ok()
+    }
+
+    /// Tells the nodes that wait for the builder, or that have parts to drop.
+    fn announce_change(&self, survey: &StripeSurvey) {
+        let (view, Stripe { handle, code, position }) = (&self.view, survey.location.stripe);
+        let targets = view.select_shard_holders(position, code, Member::can_hold_replicas);
+        let mut nodes = survey.list_shard_holders();
+        nodes.retain(|node| targets.as_ref().is_some_and(|targets| !targets.contains(node)));
+        let (prefix, copy_count) = (handle.hash.get_prefix(), code.get_record_copy_count());
+        nodes.extend(view.select_nodes(prefix, copy_count, Member::can_hold_replicas));
+        nodes.push(self.state.local_index);
+        self.state.announce_layout_change(handle.hash, nodes);
+    }
+}

@@ -1,0 +1,136 @@
+//! Queues the blobs of which this node's own parts may be damaged, misplaced or in the wrong layout.
+//!
+//! The failure of another holder is noticed by the holders of the blob's record (`repair/missing.rs`).
+
+use super::StripeStatus;
+use crate::objects::ObjectRecord;
+use crate::repair::{Pacer, ReplicaScanner};
+use crate::state::State;
+use hashfold_model::{ClusterView, Hash, Kind, Layout, Map, Member, StoragePolicy, Stripe};
+use hashfold_store::Shard;
+use std::sync::atomic::Ordering::SeqCst;
+use std::{mem::take, sync::Arc, time::Duration};
+use tokio::time::{sleep, timeout};
+
+const PAGE_SHARD_COUNT: usize = 4096;
+/// What listing one shard or replica counts toward the rate limit.
+const LISTING_COST_BYTES: u64 = 64;
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// A record usually follows its shards within this time.
+const NEW_SHARD_DELAY: Duration = Duration::from_secs(10);
+
+/// Whether `policy` may convert a blob of `size_bytes` to `layout`. Only its record can tell.
+fn may_convert_to(policy: &StoragePolicy, size_bytes: u64, layout: Layout) -> bool {
+    let layouts = [true, false].map(|is_upload| policy.select_layout(size_bytes, is_upload));
+    policy.converts_existing && layouts.contains(&layout)
+}
+
+impl State {
+    /// Lists the local shards from the hash `start` on. A page has all shards of its blobs.
+    pub fn iterate_shard_pages(&self, start: Hash) -> impl Iterator<Item = Vec<Shard>> {
+        let mut next_hash = Some(start);
+        std::iter::from_fn(move || {
+            let mut page = self.store.list_shards(next_hash?, PAGE_SHARD_COUNT);
+            let last_hash = page.last()?.stripe.handle.hash;
+            page.retain(|shard| shard.stripe.handle.hash != last_hash);
+            page.extend(self.store.find_shards(&last_hash));
+            next_hash = last_hash.get_successor();
+            Some(page)
+        })
+    }
+
+    /// Whether a shard of `stripe` belongs on this node, as far as `view` shows.
+    pub(super) fn is_shard_holder(&self, view: &ClusterView, stripe: &Stripe) -> bool {
+        match view.select_shard_holders(stripe.position, stripe.code, Member::can_hold_replicas) {
+            Some(holders) => holders.contains(&self.local_index),
+            None => view.find_member(self.local_index).is_some_and(|m| m.role.is_replica_holder()),
+        }
+    }
+
+    async fn queue_shards(
+        &self,
+        status: StripeStatus,
+        mut is_selected: impl FnMut(&Stripe) -> bool,
+    ) {
+        let mut pacer = Pacer::new();
+        for mut page in self.iterate_shard_pages(Hash::default()) {
+            pacer.reserve_bytes(self, page.len() as u64 * LISTING_COST_BYTES).await;
+            page.retain(|shard| is_selected(&shard.stripe));
+            let mut queue = self.stripes.queue.lock();
+            page.iter().for_each(|shard| queue.insert_blob(shard.stripe.handle.hash, status));
+        }
+    }
+
+    async fn queue_conversions(self: &Arc<Self>, policy: &StoragePolicy, can_stripe: bool) {
+        let is_selected =
+            |stripe: &Stripe| may_convert_to(policy, stripe.handle.size, Layout::Replicas);
+        self.queue_shards(StripeStatus::Unconverted, is_selected).await;
+        let (mut pacer, mut scanner) = (Pacer::new(), ReplicaScanner::new());
+        while can_stripe && let Some(page) = scanner.read_page(self).await {
+            pacer.reserve_bytes(self, page.len() as u64 * LISTING_COST_BYTES).await;
+            let mut queue = self.stripes.queue.lock();
+            for handle in page.iter().map(|replica| replica.handle) {
+                if handle.kind == Kind::Blob && may_convert_to(policy, handle.size, Layout::Stripes)
+                {
+                    queue.insert_blob(handle.hash, StripeStatus::Unconverted);
+                }
+            }
+        }
+    }
+}
+
+pub async fn watch_placement(state: Arc<State>) {
+    let (mut views, mut applied_policy) = (state.view.clone(), None);
+    loop {
+        for hash in state.store.take_damaged_shards() {
+            state.repair.count_corrupt_copy();
+            state.stripes.queue.lock().request_check(hash);
+        }
+        let (view, policy) = (views.borrow_and_update().clone(), state.get_storage_policy());
+        let is_full_check = state.stripes.is_full_check_due.load(SeqCst);
+        if is_full_check || state.stripes.scanned_view_version.load(SeqCst) != view.version() {
+            let mut segments = Map::default();
+            let is_misplaced = |stripe: &Stripe| {
+                let segment = segments.entry((view.find_segment(stripe.position), stripe.code));
+                is_full_check || !*segment.or_insert_with(|| state.is_shard_holder(&view, stripe))
+            };
+            state.queue_shards(StripeStatus::Unchecked, is_misplaced).await;
+            state.stripes.is_full_check_due.fetch_and(!is_full_check, SeqCst);
+            state.stripes.scanned_view_version.store(view.version(), SeqCst);
+        }
+        let can_stripe = view.can_hold_stripe(policy.code, Member::can_hold_replicas);
+        let is_new_policy =
+            applied_policy.replace((policy, can_stripe)) != Some((policy, can_stripe));
+        if policy.converts_existing && (is_new_policy || is_full_check) {
+            state.queue_conversions(&policy, can_stripe).await;
+        }
+        if let Ok(Err(_)) = timeout(POLL_INTERVAL, views.changed()).await {
+            return;
+        }
+    }
+}
+
+/// Queues the new shards that are on a substitute, or that lost to another writer's layout.
+pub async fn check_new_shards(state: Arc<State>) {
+    loop {
+        let hashes = take(&mut *state.stripes.new_hashes.lock());
+        sleep(NEW_SHARD_DELAY).await;
+        for hashes in hashes.chunks(PAGE_SHARD_COUNT) {
+            let records = state.read_records::<ObjectRecord>(hashes).await;
+            let view = state.get_view();
+            for (&hash, record) in hashes.iter().zip(records) {
+                let record = record.filter(|record| !state.is_revoked(hash, record));
+                let location = record.and_then(|record| record.locate_stripe(hash));
+                let is_settled = |shard: &Shard| {
+                    location.as_ref().is_some_and(|location| {
+                        location.holders.get(usize::from(shard.index)) == Some(&state.local_index)
+                            && state.is_shard_holder(&view, &location.stripe)
+                    })
+                };
+                if !state.store.find_shards(&hash).iter().all(is_settled) {
+                    state.stripes.queue.lock().insert_blob(hash, StripeStatus::Unchecked);
+                }
+            }
+        }
+    }
+}

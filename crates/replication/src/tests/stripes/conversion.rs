@@ -1,0 +1,75 @@
+//! Conversions between replicas and stripes.
+
+use super::*;
+use hashfold_model::MemberRole;
+
+#[tokio::test(start_paused = true)]
+async fn existing_blobs_are_converted_only_on_request_and_always_keep_a_full_layout() {
+    let (options, policy) = create_options();
+    let mut cluster = TestCluster::start_with_options(17, options);
+    policy.lock().uploads = Layout::Replicas;
+    let blobs = cluster.upload_scattered_blobs(10).await;
+    policy.lock().uploads = Layout::Stripes;
+    (0..17).for_each(|node| cluster.restart_node(node));
+    sleep(3 * GRACE_PERIOD).await;
+    assert!(blobs.iter().all(|blob| cluster.is_replicated(blob)));
+
+    policy.lock().converts_existing = true;
+    let has_full_layout = |(blob, _): &(Object, Position)| {
+        let mut shards = cluster.list_shards(&blob.handle().hash);
+        shards.dedup_by_key(|(index, _)| *index);
+        shards.len() == 16 || cluster.list_object_holders(&blob.handle().hash).len() >= 3
+    };
+    for round in 0..30 {
+        policy.lock().uploads = [Layout::Replicas, Layout::Stripes][round % 2];
+        for _ in 0..10 * round {
+            sleep(Duration::from_millis(10)).await;
+            assert!(blobs.iter().all(has_full_layout), "round = {round}");
+        }
+    }
+    cluster.wait_until_striped(&blobs).await;
+    cluster.assert_fetchable_without_caches(&blobs).await;
+    policy.lock().uploads = Layout::Replicas;
+    cluster
+        .wait_until("all blobs are replicated", |c| blobs.iter().all(|b| c.is_replicated(b)))
+        .await;
+    cluster.wait_until("all nodes are healthy", |c| c.count_unhealthy_nodes() == 0).await;
+    cluster.assert_fetchable_without_caches(&blobs).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cluster_that_shrinks_below_sixteen_nodes_returns_to_replicas() {
+    for is_up in [true, false] {
+        let cluster = start_cluster(16);
+        let blobs = cluster.upload_scattered_blobs(10).await;
+        cluster.fail_nodes(&[3][..usize::from(!is_up)]);
+        cluster.update_member(3, |member| member.role = MemberRole::Draining);
+        cluster
+            .wait_until("all blobs are replicated", |c| blobs.iter().all(|b| c.is_replicated(b)))
+            .await;
+        cluster.wait_until("all nodes are healthy", |c| c.count_unhealthy_nodes() == 0).await;
+        assert!(!is_up || cluster.get_replication(3).close_if_empty());
+        cluster.assert_fetchable_without_caches(&blobs).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn results_are_striped_only_on_request() {
+    let (options, policy) = create_options();
+    let cluster = TestCluster::start_with_options(16, options);
+    for (seed, layout) in [(1, Layout::Replicas), (2, Layout::Stripes)] {
+        policy.lock().results = layout;
+        let blob = create_blob(seed, 2 * CHUNK_BYTES as usize);
+        cluster.get_node(1).store.insert_cached(blob.clone());
+        let (grant, location) = (Grant::for_root(TENANT, 0), create_location(&blob, &[1]));
+        assert_eq!(
+            cluster.get_replication(2).persist_objects(grant, vec![location]).await,
+            [Ok(())]
+        );
+        let position = ClusterView::find_owned_position(2, blob.handle().hash.get_prefix());
+        let blobs = [(blob, position)];
+        assert_eq!(cluster.is_stripe_placed(&blobs[0]), layout == Layout::Stripes);
+        assert_eq!(cluster.is_replicated(&blobs[0]), layout == Layout::Replicas);
+        cluster.assert_fetchable_without_caches(&blobs).await;
+    }
+}

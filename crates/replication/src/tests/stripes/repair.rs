@@ -1,0 +1,163 @@
+//! Repair, handoff, scrub, loss and collection of stripes.
+
+use super::*;
+use hashfold_model::MemberRole;
+use hashfold_store::Disk;
+
+fn corrupt_shards(node: &TestNode) {
+    for suffix in node.disk.list_files("objects.shard.").unwrap() {
+        let file = node.disk.open_file(&format!("objects.shard.{suffix}")).unwrap().unwrap();
+        file.write_at(100, b"damage").unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn stripes_survive_successive_losses_of_four_disks() {
+    let mut cluster = start_cluster(16);
+    let blobs = cluster.upload_scattered_blobs(20).await;
+    for first_node in [0, 4, 8, 12] {
+        (first_node..first_node + 4).for_each(|node| cluster.wipe_node(node));
+        // No node may report health before the repair is complete.
+        cluster.wait_until("all nodes are healthy", |c| c.count_unhealthy_nodes() == 0).await;
+        assert!(blobs.iter().all(|blob| cluster.is_stripe_placed(blob)));
+        cluster.wait_until_confirmed(HOME).await;
+    }
+    cluster.assert_fetchable_without_caches(&blobs).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stripe_waits_longer_for_one_holder_than_for_two() {
+    let cluster = start_cluster(20);
+    let blobs = cluster.upload_scattered_blobs(1).await;
+    let holders = cluster.list_shard_holders(&blobs[0].0);
+    cluster.fail_nodes(&holders[..1]);
+    sleep(10 * GRACE_PERIOD).await;
+    assert_eq!(cluster.list_shard_holders(&blobs[0].0)[..], holders[1..]);
+    let blocks_removal =
+        |node: &TestNode| node.replication.list_unrepaired_nodes().contains(&holders[0]);
+    assert!(cluster.nodes.iter().filter(|node| !node.tasks.is_shut_down()).any(blocks_removal));
+    cluster.wait_until_striped(&blobs).await;
+    cluster.fail_nodes(&holders[1..3]);
+    sleep(2 * GRACE_PERIOD).await;
+    assert!(cluster.is_stripe_placed(&blobs[0]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn without_spare_nodes_replicas_protect_a_stripe_until_its_holders_return() {
+    let mut cluster = start_cluster(16);
+    let blobs = cluster.upload_scattered_blobs(5).await;
+    cluster.fail_nodes(&[1, 2, 3]);
+    let has_replicas =
+        |c: &TestCluster| list_hashes(&blobs).iter().all(|h| c.list_object_holders(h).len() == 3);
+    cluster.wait_until("each blob has replicas", has_replicas).await;
+    assert!(blobs.iter().all(|(blob, _)| cluster.list_shard_holders(blob).len() == 13));
+    for node in [1, 2, 3] {
+        cluster.restart_node(node);
+        cluster.set_up(node, true);
+    }
+    cluster.wait_until_striped(&blobs).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_join_or_a_drain_moves_at_most_one_shard_of_each_blob() {
+    let mut cluster = start_cluster(17);
+    let blobs = cluster.upload_scattered_blobs(20).await;
+    let old_holders =
+        Vec::from_iter(blobs.iter().map(|(blob, _)| cluster.list_shard_holders(blob)));
+    cluster.add_node();
+    cluster.wait_until_striped(&blobs).await;
+    cluster.update_member(3, |member| member.role = MemberRole::Draining);
+    cluster.wait_until_striped(&blobs).await;
+    assert!(cluster.get_replication(3).close_if_empty());
+    for ((blob, _), old_holders) in blobs.iter().zip(old_holders) {
+        let holders = cluster.list_shard_holders(blob).into_iter().zip(old_holders);
+        assert!(holders.filter(|(new, old)| new != old).count() <= 2);
+    }
+    cluster.fail_nodes(&[3, 4, 5, 6, 7]);
+    cluster.assert_fetchable_without_caches(&blobs).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_disk_is_passed_over_until_it_has_space() {
+    let cluster = start_cluster(17);
+    cluster.get_node(1).disk.set_capacity(Some(0));
+    let blobs = cluster.upload_scattered_blobs(5).await;
+    let view = cluster.get_view();
+    assert!(
+        blobs
+            .iter()
+            .all(|(b, _)| view.is_full_stripe(StripeCode::DEFAULT, &cluster.list_shard_holders(b)))
+    );
+    sleep(2 * GRACE_PERIOD).await;
+    cluster.get_node(1).disk.set_capacity(None);
+    cluster.wait_until_striped(&blobs).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_scrub_and_a_confirmation_replace_damaged_shards() {
+    let options =
+        ReplicationOptions { scrub_interval: Duration::from_secs(200), ..create_options().0 };
+    let cluster = TestCluster::start_with_options(16, options);
+    let blobs = cluster.upload_scattered_blobs(3).await;
+    cluster.nodes[..4].iter().for_each(corrupt_shards);
+    sleep(Duration::from_secs(250)).await;
+    assert!(
+        cluster.nodes[..4].iter().all(|node| node.replication.get_health().corrupt_copy_count == 3)
+    );
+    cluster.nodes[4..8].iter().for_each(corrupt_shards);
+    let hashes = list_hashes(&blobs);
+    assert_eq!(
+        cluster.get_replication(9).find_stored_objects(TENANT, &hashes, true).await.len(),
+        3
+    );
+    cluster.fail_nodes(&[8, 9, 10, 11]);
+    assert!(hashes.iter().all(|hash| cluster.list_object_holders(hash).is_empty()));
+    cluster.assert_fetchable_without_caches(&blobs).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn five_absent_shards_are_reported_and_are_a_loss_only_if_their_disks_are() {
+    let mut cluster = start_cluster(18);
+    let blobs = cluster.upload_scattered_blobs(1).await;
+    let hashes = list_hashes(&blobs);
+    let record_holders = cluster.list_record_holders(TableId::Objects, &hashes[0]);
+    let mut nodes = cluster.list_shard_holders(&blobs[0].0);
+    nodes.retain(|node| !record_holders.contains(node));
+    let replication = cluster.get_replication(record_holders[0]).clone();
+    cluster.fail_nodes(&nodes[..5]);
+    cluster
+        .wait_until("the blob is missing", |_| replication.get_health().missing_object_count == 1)
+        .await;
+    assert!(replication.find_lost_objects(&hashes).await.is_empty());
+    for node in &nodes[..5] {
+        cluster.wipe_node(*node);
+        cluster.set_up(*node, true);
+    }
+    sleep(2 * GRACE_PERIOD).await;
+    assert_eq!(replication.find_lost_objects(&hashes).await.len(), 1);
+    assert!(replication.find_stored_objects(TENANT, &hashes, false).await.is_empty());
+
+    cluster.update_member(nodes[5], |member| member.role = MemberRole::Draining);
+    cluster
+        .wait_until("the node is drained", |c| c.get_replication(nodes[5]).close_if_empty())
+        .await;
+    assert_eq!(cluster.list_shards(&hashes[0]).len(), 11);
+    replication.acknowledge_missing_objects().await;
+    assert!(!replication.has_unacknowledged_objects());
+    replication.store_placed_objects(TENANT, blobs.clone()).await.unwrap();
+    cluster.wait_until_striped(&blobs).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_cached_copy_saves_a_blob_that_has_lost_five_shards() {
+    let mut cluster = start_cluster(16);
+    let blob = cluster.upload_blob(1, 2 * CHUNK_BYTES as usize).await;
+    let record_holders = cluster.list_record_holders(TableId::Objects, &blob.handle().hash);
+    (1..16)
+        .filter(|node| !record_holders.contains(node))
+        .take(5)
+        .for_each(|n| cluster.wipe_node(n));
+    let blobs = [(blob, get_home_position())];
+    cluster.wait_until_striped(&blobs).await;
+    cluster.assert_fetchable_without_caches(&blobs).await;
+}
