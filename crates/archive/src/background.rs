@@ -81,12 +81,12 @@ impl BackgroundQueue {
         inputs
     }
 
-    pub fn record_batch(&self, started_at: Instant) {
+    fn record_batch(&self, started_at: Instant) {
         let pause = MAX_PAUSE.min(PAUSE_FACTOR * started_at.elapsed());
         *self.resumption_time.lock() = Some(Instant::now() + pause);
     }
 
-    pub fn has_running_job(&self) -> bool {
+    fn has_running_job(&self) -> bool {
         *self.pause_count.borrow() > 0
     }
 

@@ -4,6 +4,7 @@
 //! in their last bytes, so a scan of that range finds them. Each has its own fragments.
 
 use crate::coding::PackLayout;
+use crate::reading::PackPart;
 use crate::refill::{ListFragments, QUERY_TIMEOUT};
 use crate::{ArchiveError, Result, state::State};
 use hashfold_model::Hash;
@@ -39,9 +40,13 @@ pub fn iterate_layouts(source: PackLayout, voter_count: usize) -> impl Iterator<
 impl State {
     /// Decodes any encoding of `pack`. Nodes that are unavailable may not answer for long, so they
     /// are asked only if the others can decode none.
-    pub async fn read_any_encoding(&self, pack: Hash) -> Result<Vec<u8>> {
-        if let Ok((_, payload)) = self.collect_payload(pack, false).await {
-            return Ok(payload);
+    pub async fn read_any_encoding(
+        &self,
+        pack: Hash,
+        part: &PackPart,
+    ) -> Result<(PackLayout, Vec<u8>)> {
+        if let Ok(decoded) = self.collect_payload(pack, part, false).await {
+            return Ok(decoded);
         }
         let (first_pack, last_pack) = get_name_range(pack);
         let request = ListFragments { first_pack, last_pack, limit: MAX_ENCODING_COUNT };
@@ -53,8 +58,8 @@ impl State {
         let mut attempts = Vec::from_iter(names.iter().map(|name| (*name, false)));
         attempts.extend([pack].into_iter().chain(names).map(|name| (name, true)));
         for (name, asks_unavailable_nodes) in attempts {
-            if let Ok((_, payload)) = self.collect_payload(name, asks_unavailable_nodes).await {
-                return Ok(payload);
+            if let Ok(decoded) = self.collect_payload(name, part, asks_unavailable_nodes).await {
+                return Ok(decoded);
             }
         }
         Err(ArchiveError::Unavailable)

@@ -3,7 +3,7 @@
 //! A table maps each pack to its fragment's hash. An entry is written before its fragment, and both
 //! are synced before the fragment is acknowledged. The scrub repairs either from the other.
 
-use crate::coding::Fragment;
+use crate::coding::{Extent, Fragment, HEADER_BYTES, PackLayout, RowSelection};
 use crate::encodings::NAME_PREFIX_BYTES;
 use crate::state::{decode_record, open_table, put_record, visit_records};
 use hashfold_model::{Hash, Object};
@@ -62,13 +62,16 @@ impl FragmentStore {
         Ok(decode_record(self.table.get(pack)?.as_deref()))
     }
 
-    pub fn list_records(&self) -> Result<Vec<(Hash, FragmentRecord)>> {
-        let mut records = Vec::new();
-        visit_records(&self.table, |page| {
-            records.extend(page);
-            Ok(())
-        })?;
-        Ok(records)
+    /// Blocks. Whether the record of the pack that the header of fragment `hash` names has that hash.
+    pub fn has_record(&self, hash: &Hash) -> bool {
+        let find_record = || {
+            let header = match self.objects.read_unverified(hash, 0..HEADER_BYTES).ok()? {
+                Some(header) => header.into(),
+                None => self.objects.read_chunk(hash, 0).ok()??,
+            };
+            self.find_record(&PackLayout::parse_header(&header)?.0.pack).ok()?
+        };
+        find_record().is_some_and(|record| record.hash == *hash)
     }
 
     /// Up to `limit` records from `first_pack` on, and the last name scanned if more may follow.
@@ -135,20 +138,43 @@ impl FragmentStore {
         self.find_record(pack)?.map_or(Ok(None), |record| self.objects.read_object(&record.hash))
     }
 
-    /// Returns whether each pack's fragment is here, and is now kept until `renewed_at_ms`.
-    pub async fn renew_fragments(&self, packs: &[Hash], renewed_at_ms: u64) -> Result<Vec<bool>> {
-        let mut is_renewed = vec![false; packs.len()];
+    /// Blocks. A fragment of the rows that hold `extents`. Only those are read, unless `is_verified`.
+    pub fn read_rows(
+        &self,
+        pack: &Hash,
+        extents: &[Extent],
+        is_verified: bool,
+    ) -> Result<Option<Object>> {
+        let Some(FragmentRecord { hash, .. }) = self.find_record(pack)? else { return Ok(None) };
+        let read_unverified = |range| self.objects.read_unverified(&hash, range).ok()?;
+        if !is_verified && let Some(part) = RowSelection::extract_fragment(extents, read_unverified)
+        {
+            return Ok(Some(part));
+        }
+        let Some(whole) = self.objects.read_object(&hash)? else { return Ok(None) };
+        Ok(RowSelection::extract_fragment(extents, |range| {
+            Some(whole.bytes().get(range)?.to_vec())
+        }))
+    }
+
+    /// Returns the index of each pack's fragment that is here, and is now kept until `renewed_at_ms`.
+    pub async fn renew_fragments(
+        &self,
+        packs: &[Hash],
+        renewed_at_ms: u64,
+    ) -> Result<Vec<Option<usize>>> {
+        let mut fragment_indexes = vec![None; packs.len()];
         self.table.update_batch(packs, |index, value| {
             match decode_record::<FragmentRecord>(value) {
                 Some(record) if self.objects.is_durable(&record.hash) => {
-                    is_renewed[index] = true;
+                    fragment_indexes[index] = Some(record.index);
                     let renewed_at_ms = renewed_at_ms.max(record.renewed_at_ms);
                     put_record(&FragmentRecord { renewed_at_ms, ..record })
                 }
                 _ => Update::Keep,
             }
         })?;
-        self.table.sync().await.map(|()| is_renewed)
+        self.table.sync().await.map(|()| fragment_indexes)
     }
 
     /// Blocks.

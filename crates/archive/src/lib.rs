@@ -12,10 +12,12 @@ mod deferral;
 mod encodings;
 mod expiry;
 mod fragments;
+mod hints;
 mod manifest;
 mod pack_index;
 mod packer;
 mod protect;
+mod reading;
 mod refill;
 mod relay;
 mod requirement;
@@ -30,7 +32,7 @@ pub use deferral::PackingEstimate;
 pub use manifest::{find_output_epoch, mark_output_coverage};
 pub use packer::PackingOptions;
 pub use protect::CoverJob;
-pub use restore::CoveredObjects;
+pub use restore::{CoveredObjects, RestorationCounts};
 
 use hashfold_control::Control;
 use hashfold_model::{Coverage, Hash, Location, ScaleOptions, Set, TenantId};
@@ -46,18 +48,20 @@ use std::time::Duration;
 pub struct ArchiveOptions {
     /// The wall-clock time at the start. It is only the origin of the pack horizon.
     pub started_at_ms: u64,
-    /// A pack expires between half and all of this time after the last job that names it began,
+    /// A pack expires between three quarters and all of this time after the last job that names it began,
     /// and never before that job ends.
     pub retention: Duration,
     /// The pause between two verifications of all local fragments.
     pub scrub_interval: Duration,
+    /// For the packs that this node is creating. It limits their size, but not below 32 MiB.
+    pub packing_memory_bytes: u64,
     pub scale: ScaleOptions,
 }
 
 impl ArchiveOptions {
-    pub fn new(started_at_ms: u64, scale: ScaleOptions) -> Self {
+    pub fn new(started_at_ms: u64, packing_memory_bytes: u64, scale: ScaleOptions) -> Self {
         let day = Duration::from_secs(24 * 3600);
-        Self { started_at_ms, retention: 8 * day, scrub_interval: day, scale }
+        Self { started_at_ms, retention: 8 * day, scrub_interval: day, packing_memory_bytes, scale }
     }
 }
 
@@ -116,6 +120,7 @@ impl Archive {
             fragments: fragments::FragmentStore::open(disk.clone(), &tasks)?,
             pack_index: pack_index::PackIndex::open(disk, &tasks)?,
             batch_start_time: Default::default(),
+            large_request_turn: Default::default(),
             background: background::BackgroundQueue::default(),
             packing_rate: Default::default(),
             restorer: restore::Restorer::default(),
@@ -134,6 +139,8 @@ impl Archive {
             tasks,
         });
         transfer::register_handlers(&state);
+        reading::register_handlers(&state);
+        hints::register_handlers(&state);
         protect::register_handlers(&state);
         restore::register_handlers(&state);
         survey::register_handlers(&state);
@@ -163,7 +170,7 @@ impl Archive {
         token: FencingToken,
         hashes: &[Hash],
     ) -> Result<()> {
-        self.state.restore_objects(coverage, token, hashes).await
+        self.state.restore_objects(coverage, token, hashes, &|_| {}).await
     }
 
     /// Like [`Self::restore_objects`], but returns those of `hashes` that it restored: `coverage`
@@ -174,7 +181,7 @@ impl Archive {
         token: FencingToken,
         hashes: &[Hash],
     ) -> Result<Set<Hash>> {
-        self.state.restore_covered_objects(coverage, token, hashes).await
+        self.state.restore_covered_objects(coverage, token, hashes, &|_| {}).await
     }
 
     /// Those of `hashes` that `coverage` covers. It reads only the manifest.
@@ -204,7 +211,23 @@ impl Archive {
         token: FencingToken,
         roots: Vec<Hash>,
     ) -> Result<()> {
-        self.state.restore_lost_objects(coverage, token, roots).await
+        self.restore_in_order(coverage, token, roots, &|_| {}).await
+    }
+
+    /// Like [`Self::restore_lost_objects`], beginning with the packs of the first `roots`. It calls
+    /// `report_blobs` with the blobs that need no decoding, and then with those of each pack.
+    pub async fn restore_in_order(
+        &self,
+        coverage: &Coverage,
+        token: FencingToken,
+        roots: Vec<Hash>,
+        report_blobs: &(dyn Fn(Vec<Hash>) + Sync),
+    ) -> Result<()> {
+        self.state.restore_lost_objects(coverage, token, roots, report_blobs).await
+    }
+
+    pub fn get_restoration_counts(&self) -> RestorationCounts {
+        self.state.restorer.get_counts()
     }
 
     /// Slows this node's packing with [`Priority::Background`] while the guard lives.

@@ -1,5 +1,6 @@
 //! The list of a job's packs.
 
+use crate::coding::Extent;
 use hashfold_model::{Coverage, Hash, Set, wire};
 use serde::{Deserialize, Serialize};
 
@@ -17,16 +18,17 @@ pub fn shorten_hash(hash: &Hash) -> ShortHash {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Listing {
     pub packs: Vec<Hash>,
-    /// The job's objects in `packs`, which may hold others too.
-    pub objects: Vec<ShortHash>,
+    /// The job's objects in `packs`, which may hold others too. One in an interleaved pack has an extent.
+    pub objects: Vec<(ShortHash, Option<Extent>)>,
     /// So many of the first `objects` were no uploads when the manifest was written.
     pub non_upload_count: usize,
 }
 
 impl Listing {
     pub fn mark_non_uploads(&mut self, non_uploads: &Set<ShortHash>) {
-        self.objects.sort_by_cached_key(|object| !non_uploads.contains(object));
-        self.non_upload_count = self.objects.partition_point(|object| non_uploads.contains(object));
+        self.objects.sort_by_cached_key(|(object, _)| !non_uploads.contains(object));
+        self.non_upload_count =
+            self.objects.partition_point(|(object, _)| non_uploads.contains(object));
     }
 }
 
@@ -39,7 +41,10 @@ enum ManifestV2 {
 
 impl From<ManifestV2> for Manifest {
     fn from(manifest: ManifestV2) -> Self {
-        let convert_listing = |(packs, objects)| Listing { packs, objects, non_upload_count: 0 };
+        let convert_listing = |(packs, objects): (_, Vec<_>)| {
+            let objects = objects.into_iter().map(|object| (object, None)).collect();
+            Listing { packs, objects, non_upload_count: 0 }
+        };
         match manifest {
             ManifestV2::Listings(listings) => {
                 Self::Listings(listings.into_iter().map(convert_listing).collect())
@@ -104,7 +109,7 @@ mod tests {
         let Some(Manifest::Listings(listings)) = Manifest::decode(&bytes) else {
             panic!("the manifest has no listings")
         };
-        let (packs, objects) = (vec![Hash([7; 32])], vec![[9; 12]]);
+        let (packs, objects) = (vec![Hash([7; 32])], vec![([9; 12], None)]);
         assert_eq!(listings, [Listing { packs, objects, non_upload_count: 0 }]);
     }
 }

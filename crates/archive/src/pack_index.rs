@@ -4,6 +4,8 @@
 //! waits for it to be synced.
 
 use crate::Result;
+use crate::coding::Extent;
+use crate::hints::PackHint;
 use crate::packer::Input;
 use crate::requirement::PackStatus;
 use crate::state::{decode_record, encode_record, open_table, visit_records};
@@ -19,7 +21,23 @@ pub enum IndexRecord {
     Object(Vec<Hash>),
     /// Under a pack's name.
     Pack(PackStatus),
+    /// Under the hash of an object that one interleaved pack holds.
+    Piece(Hash, Extent),
+    /// Under a key that is derived from the hash of an object that any node may have packed.
+    Hint(PackHint),
 }
+
+impl IndexRecord {
+    pub fn for_object(packs: Vec<Hash>, extent: Option<Extent>) -> Self {
+        match (&packs[..], extent) {
+            ([pack], Some(extent)) => Self::Piece(*pack, extent),
+            _ => Self::Object(packs),
+        }
+    }
+}
+
+/// Objects by their packs. Those that were never packed have an empty list.
+pub type PackGroups = BTreeMap<Vec<Hash>, Vec<(Input, Option<Extent>)>>;
 
 #[derive(Clone)]
 pub struct PackIndex {
@@ -51,16 +69,26 @@ impl PackIndex {
         Ok(self.table.write_batch(&entries)?)
     }
 
-    /// Groups `inputs` by their packs. Those that were never packed have an empty list.
-    pub fn group_by_packs(&self, inputs: Vec<Input>) -> Result<BTreeMap<Vec<Hash>, Vec<Input>>> {
+    pub fn read_hints(&self, keys: &[Hash]) -> Result<Vec<Option<PackHint>>> {
+        let mut hints = vec![None; keys.len()];
+        self.table.read_batch(keys, |index, value| {
+            if let Some(IndexRecord::Hint(hint)) = decode_record(value) {
+                hints[index] = Some(hint);
+            }
+        })?;
+        Ok(hints)
+    }
+
+    pub fn group_by_packs(&self, inputs: Vec<Input>) -> Result<PackGroups> {
         let hashes: Vec<Hash> = inputs.iter().map(Input::hash).collect();
         let (mut groups, mut inputs) = (BTreeMap::<_, Vec<_>>::new(), inputs.into_iter());
         self.table.read_batch(&hashes, |_, value| {
-            let packs = match decode_record(value) {
-                Some(IndexRecord::Object(packs)) => packs,
-                _ => Vec::new(),
+            let (packs, extent) = match decode_record(value) {
+                Some(IndexRecord::Object(packs)) => (packs, None),
+                Some(IndexRecord::Piece(pack, extent)) => (vec![pack], Some(extent)),
+                _ => (Vec::new(), None),
             };
-            groups.entry(packs).or_default().extend(inputs.next());
+            groups.entry(packs).or_default().extend(inputs.next().map(|input| (input, extent)));
         })?;
         Ok(groups)
     }
@@ -73,6 +101,10 @@ impl PackIndex {
             for (key, record) in page {
                 let is_obsolete = match record {
                     IndexRecord::Pack(status) => is_expired(&status),
+                    IndexRecord::Hint(hint) => hint.renewed_at_ms < horizon_ms,
+                    IndexRecord::Piece(pack, _) => {
+                        self.read_statuses(&[pack])?.values().all(is_expired)
+                    }
                     IndexRecord::Object(packs) => {
                         self.read_statuses(&packs)?.values().all(is_expired)
                     }

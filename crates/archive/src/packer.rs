@@ -1,10 +1,12 @@
 //! Packs the objects for which this node is the packer.
 
 use crate::coding::Piece;
+use crate::hints::{MIN_HINTED_BYTES, PackHint};
 use crate::manifest::{Listing, shorten_hash};
 use crate::pack_index::IndexRecord;
 use crate::requirement::{PackStatus, Requirement};
 use crate::state::State;
+use crate::transfer::NewPack;
 use crate::{ArchiveError, Priority, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use hashfold_model::{Hash, JobId, Kind, Location, Set};
@@ -13,11 +15,19 @@ use hashfold_store::CHUNK_BYTES;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
-/// The most object bytes that a node packs at once, and so the largest pack of blobs. At 1,000
-/// nodes a fragment then has 73 KiB, which outweighs the cost of its message.
+/// Requests of at most this size share batches, and do not wait for larger ones. A node can create
+/// a pack of this size whatever its memory.
 pub const BATCH_BYTES: u64 = 32 << 20;
+/// Two packs are in progress, with about four times their size each.
+const PIPELINE_MEMORY_FACTOR: u64 = 8;
+/// A larger request lets others pass after this many packs, within which it encodes while it sends.
+const PACKS_PER_TURN: u64 = 8;
+/// A packer starts no batch of a request after this time, so that it replies before the timeout.
+const MAX_REQUEST_DURATION: Duration = Duration::from_secs(240);
+/// A pack is renewed after this fraction of its retention, so a fragment may miss two renewals.
+const RENEWAL_DIVISOR: u64 = 4;
 /// In a large cluster a packer starts a partial batch at most once in this time for each node.
 /// Every node then receives at most 250 fragments of partial batches a second.
 const PARTIAL_BATCH_INTERVAL_PER_NODE: Duration = Duration::from_millis(4);
@@ -86,6 +96,36 @@ impl Receipt {
     }
 }
 
+/// What one request has found or packed so far.
+struct Collection {
+    receipt: Receipt,
+    /// Of the objects whose packs are new or renewed.
+    hints: Vec<(Hash, PackHint)>,
+    renewed_packs: Set<Hash>,
+}
+
+impl Collection {
+    fn new(renewed_at_ms: u64) -> Self {
+        Self {
+            receipt: Receipt::new(renewed_at_ms),
+            hints: Vec::new(),
+            renewed_packs: Set::default(),
+        }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Pass {
+    /// Renews the packs that are old or seem insufficient.
+    First,
+    /// Finds the packs that were created since.
+    Later,
+}
+
+fn sum_weights(inputs: &[Input]) -> u64 {
+    inputs.iter().map(Input::get_weight).fold(0, u64::saturating_add)
+}
+
 /// Splits `inputs` into consecutive groups of at most `max_bytes`, or of one larger object.
 pub fn split_inputs(inputs: Vec<Input>, max_bytes: u64) -> Vec<Vec<Input>> {
     split_by_size(&inputs, max_bytes, Input::get_weight).map(|(group, _)| group.to_vec()).collect()
@@ -111,69 +151,125 @@ fn plan_packs(group: &[Input], pack_bytes: u64) -> Vec<PackPlan<'_>> {
 
 impl State {
     /// Returns packs that meet `requirement` and hold all `inputs`, creating those that it must.
+    /// After `None`, it has packed a part, and the caller must repeat the request.
     pub async fn pack_objects(
         self: &Arc<Self>,
         requirement: &Requirement,
         inputs: Vec<Input>,
-        PackingOptions { priority, is_deferrable, job }: PackingOptions,
-    ) -> Result<Receipt> {
+        options: PackingOptions,
+    ) -> Result<Option<Receipt>> {
         self.initialize_horizon().await?;
-        let mut receipt = Receipt::new(self.get_renewal_time_ms());
-        let unpacked = self.collect_packed(requirement, inputs, &mut receipt).await?;
-        let (unpacked_bytes, requested_at) =
-            (unpacked.iter().map(Input::get_weight).sum(), Instant::now());
-        if is_deferrable {
-            self.check_immediate_packing(unpacked_bytes)?;
-        }
-        let combines_requests = self.transport.has_relays();
-        let batches = split_inputs(unpacked, BATCH_BYTES);
-        if combines_requests && let Some(last_batch) = batches.last() {
-            self.background.push_awaited_inputs(last_batch);
-            // Many clients protect their parts of one upload at once.
-            if job.is_none() {
-                sleep_until(
-                    requested_at + GATHERING_TIME_PER_NODE * requirement.disks.len() as u32,
-                )
-                .await;
-            }
-        }
-        for batch in batches {
-            if priority == Priority::Background {
-                self.background.yield_to_foreground().await;
-            }
-            let mut batch_start_time = self.batch_start_time.lock().await;
-            if job.is_some_and(|job| self.has_job_ended(job)) {
-                return Err(ArchiveError::Unavailable);
-            }
-            let batch = self.collect_packed(requirement, batch, &mut receipt).await?;
-            if batch.is_empty() {
-                continue;
-            }
-            let mut extras = Vec::new();
-            if combines_requests {
-                extras = self.fill_batch(requirement, &batch, *batch_start_time).await?;
-            }
-            let started_at = *batch_start_time.insert(Instant::now());
-            match self.pack_batch(requirement, [&batch[..], &extras].concat(), priority).await {
-                Err(ArchiveError::Missing(hash)) if extras.iter().any(|e| e.hash() == hash) => {
-                    self.pack_batch(requirement, batch.clone(), priority).await?;
-                }
-                result => result?,
-            }
-            // Beside a job, each pack has had its own pause.
-            if priority == Priority::Awaited || !self.background.has_running_job() {
-                self.background.record_batch(started_at);
-            }
-            if !self.collect_packed(requirement, batch, &mut receipt).await?.is_empty() {
-                return Err(ArchiveError::Unavailable);
-            }
-        }
-        if priority == Priority::Awaited {
-            self.packing_rate.record_request(unpacked_bytes, requested_at.elapsed());
+        let is_hinted = sum_weights(&inputs) >= MIN_HINTED_BYTES;
+        let mut collection = Collection::new(self.get_renewal_time_ms());
+        let result = self.pack_missing_objects(requirement, inputs, options, &mut collection).await;
+        if is_hinted && !collection.hints.is_empty() {
+            self.publish_hints(collection.hints);
         }
         let index = self.pack_index.clone();
         self.tasks.spawn(async move { _ = index.sync().await });
-        Ok(receipt)
+        Ok(result?.then_some(collection.receipt))
+    }
+
+    /// Returns whether `collection` is complete.
+    async fn pack_missing_objects(
+        self: &Arc<Self>,
+        requirement: &Requirement,
+        inputs: Vec<Input>,
+        options: PackingOptions,
+        collection: &mut Collection,
+    ) -> Result<bool> {
+        let mut unpacked =
+            self.collect_packed(requirement, inputs, Pass::First, collection).await?;
+        if sum_weights(&unpacked) >= MIN_HINTED_BYTES && self.adopt_hints(&unpacked).await? {
+            unpacked = self.collect_packed(requirement, unpacked, Pass::First, collection).await?;
+        }
+        let (unpacked_bytes, started_at) = (sum_weights(&unpacked), Instant::now());
+        if options.is_deferrable {
+            self.check_immediate_packing(unpacked_bytes)?;
+        }
+        if unpacked.is_empty() {
+            return Ok(true);
+        }
+        if unpacked_bytes <= BATCH_BYTES {
+            self.pack_small_request(requirement, unpacked, options, collection).await?;
+            return Ok(true);
+        }
+        let pack_count = if options.priority == Priority::Awaited { PACKS_PER_TURN } else { 1 };
+        let target_count = self.list_available_disks(requirement).len();
+        let turn_bytes = pack_count * self.choose_pack_bytes(requirement, target_count)?;
+        for batch in split_inputs(unpacked, turn_bytes.max(BATCH_BYTES)) {
+            if started_at.elapsed() > MAX_REQUEST_DURATION {
+                return Ok(false);
+            }
+            let _turn = self.large_request_turn.lock().await;
+            let batch = self.collect_packed(requirement, batch, Pass::Later, collection).await?;
+            self.pack_batch(requirement, batch.clone(), options).await?;
+            self.collect_batch(requirement, batch, collection).await?;
+        }
+        if options.priority == Priority::Awaited {
+            self.packing_rate.record_request(unpacked_bytes, started_at.elapsed());
+        }
+        Ok(true)
+    }
+
+    /// In a large cluster, packs `batch` together with the objects of other small requests.
+    async fn pack_small_request(
+        self: &Arc<Self>,
+        requirement: &Requirement,
+        batch: Vec<Input>,
+        options: PackingOptions,
+        collection: &mut Collection,
+    ) -> Result<()> {
+        let combines_requests = self.transport.has_relays();
+        if combines_requests {
+            self.background.push_awaited_inputs(&batch);
+            // Many clients protect their parts of one upload at once.
+            if options.job.is_none() {
+                sleep(GATHERING_TIME_PER_NODE * requirement.disks.len() as u32).await;
+            }
+        }
+        if options.priority == Priority::Background {
+            self.background.yield_to_foreground().await;
+        }
+        let mut batch_start_time = self.batch_start_time.lock().await;
+        let batch = self.collect_packed(requirement, batch, Pass::Later, collection).await?;
+        if batch.is_empty() {
+            return Ok(());
+        }
+        let mut extras = Vec::new();
+        if combines_requests {
+            extras = self.fill_batch(requirement, &batch, *batch_start_time).await?;
+        }
+        *batch_start_time = Some(Instant::now());
+        match self.pack_batch(requirement, [&batch[..], &extras].concat(), options).await {
+            Err(ArchiveError::Missing(hash)) if extras.iter().any(|e| e.hash() == hash) => {
+                self.pack_batch(requirement, batch.clone(), options).await?;
+            }
+            result => result?,
+        }
+        self.collect_batch(requirement, batch, collection).await
+    }
+
+    /// Adds the objects of a `batch` that was just packed to `collection`.
+    async fn collect_batch(
+        self: &Arc<Self>,
+        requirement: &Requirement,
+        batch: Vec<Input>,
+        collection: &mut Collection,
+    ) -> Result<()> {
+        let unpacked = self.collect_packed(requirement, batch, Pass::Later, collection).await?;
+        unpacked.is_empty().then_some(()).ok_or(ArchiveError::Unavailable)
+    }
+
+    pub fn get_max_pack_bytes(&self) -> u64 {
+        (self.options.packing_memory_bytes / PIPELINE_MEMORY_FACTOR).max(BATCH_BYTES)
+    }
+
+    fn choose_pack_bytes(&self, requirement: &Requirement, target_count: usize) -> Result<u64> {
+        let data_count = requirement.choose_data_count(target_count);
+        // Fragments of less than a chunk share segment files and syncs on their holders.
+        let chunk_count = data_count.ok_or(ArchiveError::Unavailable)? as u64 * 7 / 8;
+        Ok((chunk_count * CHUNK_BYTES).clamp(CHUNK_BYTES, self.get_max_pack_bytes()))
     }
 
     fn has_job_ended(&self, job: JobId) -> bool {
@@ -189,7 +285,7 @@ impl State {
         previous_start_time: Option<Instant>,
     ) -> Result<Vec<Input>> {
         let mut hashes: Set<Hash> = batch.iter().map(Input::hash).collect();
-        let mut free_bytes = BATCH_BYTES.saturating_sub(batch.iter().map(Input::get_weight).sum());
+        let mut free_bytes = BATCH_BYTES.saturating_sub(sum_weights(batch));
         let interval = PARTIAL_BATCH_INTERVAL_PER_NODE * requirement.disks.len() as u32;
         let mut partial_start_time = previous_start_time.map(|time| time + interval);
         let mut extras = Vec::new();
@@ -204,46 +300,62 @@ impl State {
             inputs.retain(|input| {
                 hashes.insert(input.hash()) && self.store.is_durable(&input.hash())
             });
-            let unpacked = self.collect_packed(requirement, inputs, &mut Receipt::new(0)).await?;
-            free_bytes -= unpacked.iter().map(Input::get_weight).sum::<u64>();
+            let unpacked = self
+                .collect_packed(requirement, inputs, Pass::Later, &mut Collection::new(0))
+                .await?;
+            free_bytes -= sum_weights(&unpacked);
             extras.extend(unpacked);
         }
     }
 
-    /// Adds the inputs that are in sufficient packs to `receipt`, and returns the others.
+    /// Adds the inputs that are in sufficient packs to `collection`, and returns the others.
     async fn collect_packed(
         self: &Arc<Self>,
         requirement: &Requirement,
         inputs: Vec<Input>,
-        receipt: &mut Receipt,
+        pass: Pass,
+        Collection { receipt, hints, renewed_packs }: &mut Collection,
     ) -> Result<Vec<Input>> {
         let state = self.clone();
         let groups =
             self.tasks.run_blocking(move || state.pack_index.group_by_packs(inputs)).await?;
         let packs: Vec<Hash> = groups.keys().flatten().copied().collect();
         let mut statuses = self.pack_index.read_statuses(&packs)?;
-        statuses.retain(|_, status| requirement.is_met_by(status));
-
-        let min_renewed_at_ms = self.get_renewal_time_ms() - self.get_retention_ms() / 2;
-        let mut old_packs: Vec<_> =
-            statuses.extract_if(|_, status| status.renewed_at_ms < min_renewed_at_ms).collect();
+        let renewed_at_ms = self.get_renewal_time_ms();
+        let min_renewed_at_ms = renewed_at_ms - self.get_retention_ms() / RENEWAL_DIVISOR;
+        let needs_renewal = |pack: &Hash, status: &mut PackStatus| {
+            (status.renewed_at_ms < min_renewed_at_ms || !requirement.is_met_by(status))
+                && pass == Pass::First
+                && renewed_packs.insert(*pack)
+        };
+        let mut old_packs: Vec<_> = statuses.extract_if(needs_renewal).collect();
         if !old_packs.is_empty() {
             self.renew_packs(requirement, &mut old_packs).await;
-            old_packs.retain(|(_, status)| requirement.is_met_by(status));
             let records = old_packs.iter().map(|(pack, s)| (*pack, IndexRecord::Pack(s.clone())));
             self.pack_index.write_records(records)?;
             statuses.extend(old_packs);
         }
+        statuses.retain(|_, s| requirement.is_met_by(s) && s.renewed_at_ms >= min_renewed_at_ms);
 
         let mut unpacked = Vec::new();
         for (packs, inputs) in groups {
             if packs.is_empty() || !packs.iter().all(|pack| statuses.contains_key(pack)) {
-                unpacked.extend(inputs);
+                unpacked.extend(inputs.into_iter().map(|(input, _)| input));
                 continue;
             }
             packs.iter().for_each(|pack| receipt.include_pack(requirement, &statuses[pack]));
-            let objects = inputs.iter().map(|input| shorten_hash(&input.hash())).collect();
-            receipt.listings.push(Listing { packs, objects, non_upload_count: 0 });
+            if pass == Pass::Later || packs.iter().any(|pack| renewed_packs.contains(pack)) {
+                hints.extend(inputs.iter().map(|(input, extent)| {
+                    let packs = packs.iter().map(|p| (*p, statuses[p].data_count)).collect();
+                    (input.hash(), PackHint { packs, extent: extent.clone(), renewed_at_ms })
+                }));
+            }
+            let objects = inputs.into_iter().map(|(input, e)| (shorten_hash(&input.hash()), e));
+            receipt.listings.push(Listing {
+                packs,
+                objects: objects.collect(),
+                non_upload_count: 0,
+            });
         }
         Ok(unpacked)
     }
@@ -253,42 +365,50 @@ impl State {
         &self,
         requirement: &Requirement,
         inputs: Vec<Input>,
-        priority: Priority,
+        PackingOptions { priority, job, .. }: PackingOptions,
     ) -> Result<()> {
         let targets = &self.list_available_disks(requirement);
-        let data_count = requirement.choose_data_count(targets.len());
-        // Fragments of less than a chunk share segment files and syncs on their holders.
-        let chunk_count = data_count.ok_or(ArchiveError::Unavailable)? as u64 * 7 / 8;
-        let pack_bytes = (chunk_count * CHUNK_BYTES).clamp(CHUNK_BYTES, BATCH_BYTES);
-        // The fragments in flight have about `BATCH_BYTES`, unless one pack has more.
-        let fragment_bytes = pack_bytes * requirement.disks.len() as u64 / (chunk_count + 1);
-        let concurrency = (BATCH_BYTES / fragment_bytes.max(1)).max(1) as usize;
+        let pack_bytes = self.choose_pack_bytes(requirement, targets.len())?;
+        // One pack is encoded while another is sent, unless their fragments exceed the memory.
+        let data_count = requirement.choose_data_count(targets.len()).unwrap_or(1);
+        let fragment_bytes = pack_bytes * targets.len() as u64 / data_count as u64;
+        let max_count =
+            PIPELINE_MEMORY_FACTOR * self.get_max_pack_bytes() / (pack_bytes + fragment_bytes);
+        let concurrency = (BATCH_BYTES / fragment_bytes).max(max_count.clamp(1, 2)) as usize;
 
         let groups = split_inputs(inputs, pack_bytes);
         let mut creations = Vec::new();
-        for (group_index, group) in groups.iter().enumerate() {
-            creations.extend(plan_packs(group, pack_bytes).into_iter().map(|plan| async move {
+        for group in &groups {
+            let plans = plan_packs(group, pack_bytes);
+            let pack_count = plans.len();
+            creations.extend(plans.into_iter().map(|plan| async move {
                 let creation = async {
+                    if job.is_some_and(|job| self.has_job_ended(job)) {
+                        return Err(ArchiveError::Unavailable);
+                    }
                     self.create_pack(requirement, targets.clone(), self.load_pieces(plan).await?)
                         .await
                 };
-                let (pack, status) = match priority {
+                let new_pack = match priority {
                     Priority::Background => self.background.pace_creation(creation).await?,
                     Priority::Awaited => creation.await?,
                 };
-                Ok::<_, ArchiveError>((group_index, pack, status))
+                Ok::<_, ArchiveError>((group, pack_count, new_pack))
             }));
         }
-        let mut creations = stream::iter(creations).buffered(concurrency);
-        let mut packs_by_group = vec![Vec::new(); groups.len()];
-        while let Some((group_index, pack, status)) = creations.try_next().await? {
-            self.pack_index.write_records([(pack, IndexRecord::Pack(status))].into_iter())?;
-            packs_by_group[group_index].push(pack);
-        }
-        for (group, packs) in groups.iter().zip(packs_by_group) {
-            let records =
-                group.iter().map(|input| (input.hash(), IndexRecord::Object(packs.clone())));
-            self.pack_index.write_records(records)?;
+        let (mut creations, mut packs) =
+            (stream::iter(creations).buffered(concurrency), Vec::new());
+        while let Some((group, pack_count, new_pack)) = creations.try_next().await? {
+            let NewPack { pack, status, extents } = new_pack;
+            let mut records = vec![(pack, IndexRecord::Pack(status))];
+            packs.push(pack);
+            if packs.len() == pack_count {
+                records.extend(group.iter().zip(extents).map(|(input, extent)| {
+                    (input.hash(), IndexRecord::for_object(packs.clone(), Some(extent)))
+                }));
+                packs.clear();
+            }
+            self.pack_index.write_records(records.into_iter())?;
         }
         Ok(())
     }

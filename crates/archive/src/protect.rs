@@ -4,6 +4,7 @@ use crate::coding::Piece;
 use crate::manifest::{Manifest, ShortHash, shorten_hash};
 use crate::packer::{Input, PackingOptions, Receipt};
 use crate::requirement::Requirement;
+use crate::transfer::NewPack;
 use crate::{ArchiveError, PackingEstimate, Priority, Result, state::State};
 use futures::{StreamExt, stream};
 use hashfold_control::{Command, Protection, RetentionCommand};
@@ -35,7 +36,8 @@ struct PackObjects {
 impl Rpc for PackObjects {
     const METHOD: u16 = 310;
     const LANE: Lane = Lane::Small;
-    type Reply = Result<Receipt>;
+    /// `None` if the packer needs more time.
+    type Reply = Result<Option<Receipt>>;
 }
 
 /// What a job needs for its acceptance.
@@ -68,14 +70,12 @@ pub fn list_entries(object: &Object) -> Vec<Handle> {
     tree.iter().flatten().flat_map(Tree::entries).map(|entry| entry.handle).collect()
 }
 
-/// Rendezvous hashing, so that every caller picks the same holder whatever their order.
-fn select_packer(location: &Location, candidates: &Set<NodeIndex>) -> Option<NodeIndex> {
-    let compute_rank = |node: &NodeIndex| {
-        let value = location.handle.hash.get_prefix() ^ u64::from(*node);
-        let value = value.wrapping_mul(0x9e37_79b9_7f4a_7c15);
+/// Rendezvous hashing, so that every caller picks the same of `nodes` whatever their order.
+pub fn select_node(key: &Hash, nodes: impl Iterator<Item = NodeIndex>) -> Option<NodeIndex> {
+    nodes.max_by_key(|node| {
+        let value = (key.get_prefix() ^ u64::from(*node)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
         (value ^ value >> 32).wrapping_mul(0xbf58_476d_1ce4_e5b9)
-    };
-    location.holders.iter().copied().filter(|n| candidates.contains(n)).max_by_key(compute_rank)
+    })
 }
 
 impl State {
@@ -90,7 +90,8 @@ impl State {
             nodes.filter(|n| self.is_available(&view, *n) && !excluded_nodes.contains(n)).collect();
         let mut groups = BTreeMap::<_, Vec<_>>::new();
         for input in inputs {
-            let packer = select_packer(&input.location, &candidates);
+            let holders = input.location.holders.iter().copied();
+            let packer = select_node(&input.hash(), holders.filter(|n| candidates.contains(n)));
             groups
                 .entry(packer.unwrap_or(self.transport.get_local_index()))
                 .or_default()
@@ -119,7 +120,7 @@ impl State {
         let CoverJob { token, hashes, previous_coverage, options } = request;
         // A new coverage is built from replicas, so the old one first restores any that are lost.
         if let Some(coverage @ Coverage::Packs { .. }) = previous_coverage {
-            self.restore_lost_objects(&coverage, token, hashes.clone()).await?;
+            self.restore_lost_objects(&coverage, token, hashes.clone(), &|_| {}).await?;
         }
         let locations = self.replication.locate_objects(None, &hashes).await;
         let roots =
@@ -251,7 +252,8 @@ impl State {
             let piece =
                 Piece { handle: object.handle(), position: 0, bytes: object.bytes().clone() };
             let targets = self.list_available_disks(&requirement);
-            let (pack, status) = self.create_pack(&requirement, targets, vec![piece]).await?;
+            let NewPack { pack, status, .. } =
+                self.create_pack(&requirement, targets, vec![piece]).await?;
             receipt.include_pack(&requirement, &status);
             manifest = Manifest::Packed { pack, hash: object.handle().hash }.encode();
         }
@@ -348,8 +350,8 @@ impl State {
         let requirement = Arc::new(requirement.clone());
         self.initialize_horizon().await?;
         let mut receipt = Receipt::new(self.get_renewal_time_ms());
-        let mut failed_nodes = Set::default();
-        for _ in 0..ATTEMPT_COUNT {
+        let (mut failed_nodes, mut failed_attempt_count) = (Set::default(), 0);
+        while failed_attempt_count < ATTEMPT_COUNT {
             let groups = self.group_by_packer(std::mem::take(&mut inputs), &failed_nodes);
             let requests = groups.iter().map(|(node, inputs)| {
                 let (requirement, inputs) = (requirement.clone(), inputs.clone());
@@ -360,7 +362,8 @@ impl State {
             let group_count = groups.len();
             for ((node, group), reply) in groups.into_iter().zip(replies) {
                 match reply {
-                    Some(Ok(part)) => receipt.merge(part),
+                    Some(Ok(Some(part))) => receipt.merge(part),
+                    Some(Ok(None)) => inputs.extend(group),
                     Some(Err(missing @ ArchiveError::Missing(_))) => return Err(missing),
                     Some(Err(ArchiveError::Deferred(estimate))) => estimates.push(estimate),
                     Some(Err(ArchiveError::Unavailable)) | None => {
@@ -376,6 +379,7 @@ impl State {
             if inputs.is_empty() {
                 return Ok(receipt);
             }
+            failed_attempt_count += usize::from(failed_count > 0);
             // When most packers fail, the fault is not theirs, and others would fail too.
             if failed_count > REPLICA_COUNT.max(group_count / 2) {
                 break;

@@ -24,6 +24,8 @@ const RELAY_TIMEOUT: Duration = Duration::from_secs(30);
 const MIN_STRAGGLER_TIMEOUT: Duration = Duration::from_secs(1);
 /// A relay may give up on one in this many targets.
 const STRAGGLER_DIVISOR: usize = 8;
+/// Below this size, a relay saves more in packets than its second hop costs.
+const MIN_DIRECT_FRAGMENT_BYTES: usize = 32 << 10;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Route {
@@ -108,6 +110,30 @@ impl State {
             groups.entry((column <= local_column, column)).or_default().push(item);
         }
         groups.into_values().collect()
+    }
+
+    /// A relay doubles the traffic, so large fragments avoid it while all nodes can stay connected.
+    pub fn select_fragment_route(&self, fragment_bytes: usize) -> Route {
+        let max_node_count = self.options.scale.max_node_count_with_open_connections;
+        let is_direct = self.transport.has_relays()
+            && fragment_bytes >= MIN_DIRECT_FRAGMENT_BYTES
+            && self.get_view().members().len() <= max_node_count;
+        if is_direct { Route::Direct } else { Route::SkipStragglers }
+    }
+
+    /// Like [`Self::group_by_column`], but each item of [`Route::Direct`] is its own group.
+    pub fn group_for_route<T>(
+        &self,
+        route: Route,
+        items: impl IntoIterator<Item = T>,
+        get_node: impl Fn(&T) -> NodeIndex,
+    ) -> Vec<Vec<T>> {
+        if route != Route::Direct {
+            return self.group_by_column(items, get_node);
+        }
+        let mut items = Vec::from_iter(items);
+        items.sort_by_key(|item| get_node(item).wrapping_sub(self.transport.get_local_index()));
+        items.into_iter().map(|item| vec![item]).collect()
     }
 
     /// The available nodes in the column of `target`, starting in this node's row. A small cluster

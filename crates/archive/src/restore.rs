@@ -1,12 +1,17 @@
-//! Restores objects from packs. The decoding is spread over the available nodes.
+//! Restores objects from packs.
+//!
+//! A pack's name selects the node that decodes it. So concurrent restorations meet there, and the
+//! later ones find their objects stored.
 
-use crate::coding::Piece;
+use crate::coding::Extent;
 use crate::manifest::{Listing, Manifest, ShortHash, shorten_hash};
+use crate::protect::select_node;
+use crate::reading::verify_piece;
 use crate::{ArchiveError, Result, state::State};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use hashfold_model::{Coverage, Hash, Kind, Map, Object, Set};
-use hashfold_replication::{ExpectedBlob, FencingToken};
+use hashfold_model::{Coverage, Handle, Hash, Kind, Map, Set};
+use hashfold_replication::{ExpectedBlob, FencingToken, StoreError};
 use hashfold_transport::{Lane, Rpc};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -18,45 +23,104 @@ use tokio::{sync::Semaphore, time::Instant};
 /// A node that dies fails its call at once, so this bounds only a node that is stuck.
 const RESTORE_TIMEOUT: Duration = Duration::from_secs(3600);
 const CONCURRENT_DECODE_COUNT: usize = 2;
-/// Bounds the requests that wait at a node, which counts toward their timeout.
-const REQUESTS_PER_NODE: usize = 32;
+/// The mean number of one restoration's requests at a node. More would weaken their order.
+const REQUESTS_PER_NODE: usize = 4;
 const ATTEMPT_COUNT: usize = 3;
+/// A node forgets the packs that it has decoded after this many.
+const MAX_REMEMBERED_PACK_COUNT: usize = 1 << 14;
 
 /// Objects of a manifest, each with whether it may be an upload.
 pub type CoveredObjects = BTreeMap<Hash, bool>;
 
+/// Receives the hashes of blobs once they are readable.
+pub type ReportBlobs<'a> = &'a (dyn Fn(Vec<Hash>) + Sync);
+
+/// What one node has done since its start.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RestorationCounts {
+    /// Decodings of a pack or of a part of one, also for manifests and refills.
+    pub decoding_count: u64,
+    pub decoded_bytes: u64,
+    pub restored_object_count: u64,
+}
+
 pub struct Restorer {
     decode_permits: Semaphore,
+    /// Each is held during a restoration from its pack, and tells whether one has preceded.
+    pack_locks: Mutex<Map<Hash, Arc<tokio::sync::Mutex<bool>>>>,
     /// The last packed manifest, since a job restores in several calls.
     manifest: Mutex<Option<(Hash, Arc<Vec<Listing>>)>>,
+    counts: Mutex<RestorationCounts>,
 }
 
 impl Default for Restorer {
     fn default() -> Self {
-        Self { decode_permits: Semaphore::new(CONCURRENT_DECODE_COUNT), manifest: Mutex::default() }
+        let (pack_locks, manifest, counts) = Default::default();
+        Self {
+            decode_permits: Semaphore::new(CONCURRENT_DECODE_COUNT),
+            pack_locks,
+            manifest,
+            counts,
+        }
+    }
+}
+
+impl Restorer {
+    pub fn get_counts(&self) -> RestorationCounts {
+        *self.counts.lock()
+    }
+
+    pub fn record_decoding(&self, size_bytes: usize) {
+        let mut counts = self.counts.lock();
+        counts.decoding_count += 1;
+        counts.decoded_bytes += size_bytes as u64;
+    }
+
+    fn open_pack_lock(&self, pack: Hash) -> Arc<tokio::sync::Mutex<bool>> {
+        let mut locks = self.pack_locks.lock();
+        if locks.len() >= MAX_REMEMBERED_PACK_COUNT {
+            locks.retain(|_, lock| Arc::strong_count(lock) > 1);
+        }
+        locks.entry(pack).or_default().clone()
     }
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-struct RestoreObjects {
-    token: FencingToken,
-    /// As in a [`Listing`].
-    packs: Vec<Hash>,
-    objects: CoveredObjects,
+struct PackedObject {
+    may_be_upload: bool,
+    extent: Option<Extent>,
 }
+
+/// Some objects of a [`Listing`].
+#[derive(Clone, Serialize, Deserialize)]
+struct PackGroup {
+    packs: Vec<Hash>,
+    objects: BTreeMap<Hash, PackedObject>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct RestoreObjects(FencingToken, PackGroup);
 
 impl Rpc for RestoreObjects {
     const METHOD: u16 = 320;
     const LANE: Lane = Lane::Small;
-    /// The hashes that were in the packs, and are restored.
-    type Reply = Result<Vec<Hash>>;
+    /// The objects that were in the packs, and are stored.
+    type Reply = Result<Vec<Handle>>;
 }
 
 pub fn register_handlers(state: &Arc<State>) {
-    state.register_relayed(|state, request: RestoreObjects| async move {
-        let _permit = state.restorer.decode_permits.acquire().await;
-        state.restore_from_packs(request).await
+    state.register_relayed(|state, RestoreObjects(token, group)| async move {
+        state.restore_group(token, group).await
     });
+}
+
+pub fn list_blob_hashes<'a>(handles: impl Iterator<Item = &'a Handle>) -> Vec<Hash> {
+    handles.filter(|handle| handle.kind == Kind::Blob).map(|handle| handle.hash).collect()
+}
+
+fn convert_store_error(error: StoreError) -> ArchiveError {
+    tracing::warn!(%error, "cannot store restored objects");
+    ArchiveError::Unavailable
 }
 
 impl State {
@@ -65,35 +129,49 @@ impl State {
         coverage: &Coverage,
         token: FencingToken,
         hashes: &[Hash],
+        report_blobs: ReportBlobs<'_>,
     ) -> Result<()> {
-        let restored_hashes = self.restore_covered_objects(coverage, token, hashes).await?;
+        let restored_hashes =
+            self.restore_covered_objects(coverage, token, hashes, report_blobs).await?;
         let missing_hash = hashes.iter().find(|hash| !restored_hashes.contains(*hash));
         missing_hash.map_or(Ok(()), |hash| Err(ArchiveError::Missing(*hash)))
     }
 
-    /// Groups those of `hashes` that `coverage` covers by their packs.
+    /// Groups those of `hashes` that `coverage` covers by their packs, in the order of each group's
+    /// first hash.
     async fn group_covered_objects(
         &self,
         coverage: &Coverage,
         hashes: &[Hash],
-    ) -> Result<BTreeMap<Vec<Hash>, CoveredObjects>> {
-        let mut groups = BTreeMap::<_, CoveredObjects>::new();
+    ) -> Result<Vec<PackGroup>> {
         let (Coverage::Packs { manifest, .. }, [_, ..]) = (coverage, hashes) else {
-            return Ok(groups);
+            return Ok(Vec::new());
         };
-        let mut candidates = Map::<ShortHash, Vec<Hash>>::default();
-        hashes
-            .iter()
-            .for_each(|hash| candidates.entry(shorten_hash(hash)).or_default().push(*hash));
-        for listing in self.read_listings(manifest).await?.iter() {
-            for (index, object) in listing.objects.iter().enumerate() {
-                for hash in candidates.get(object).into_iter().flatten() {
+        let mut candidates = Map::<ShortHash, Vec<usize>>::default();
+        for (rank, hash) in hashes.iter().enumerate() {
+            candidates.entry(shorten_hash(hash)).or_default().push(rank);
+        }
+        let (listings, mut groups) = (self.read_listings(manifest).await?, BTreeMap::new());
+        for listing in listings.iter() {
+            for (index, (object, extent)) in listing.objects.iter().enumerate() {
+                for &rank in candidates.get(object).into_iter().flatten() {
+                    let (first_rank, objects) =
+                        groups.entry(&listing.packs).or_insert((rank, BTreeMap::new()));
+                    *first_rank = rank.min(*first_rank);
                     let may_be_upload = index >= listing.non_upload_count;
-                    groups.entry(listing.packs.clone()).or_default().insert(*hash, may_be_upload);
+                    objects.insert(
+                        hashes[rank],
+                        PackedObject { may_be_upload, extent: extent.clone() },
+                    );
                 }
             }
         }
-        Ok(groups)
+        let mut groups = Vec::from_iter(groups);
+        groups.sort_by_key(|(_, (first_rank, _))| *first_rank);
+        let groups = groups
+            .into_iter()
+            .map(|(packs, (_, objects))| PackGroup { packs: packs.clone(), objects });
+        Ok(groups.collect())
     }
 
     pub async fn find_covered_objects(
@@ -101,7 +179,9 @@ impl State {
         coverage: &Coverage,
         hashes: &[Hash],
     ) -> Result<CoveredObjects> {
-        Ok(self.group_covered_objects(coverage, hashes).await?.into_values().flatten().collect())
+        let groups = self.group_covered_objects(coverage, hashes).await?;
+        let objects = groups.into_iter().flat_map(|group| group.objects);
+        Ok(objects.map(|(hash, object)| (hash, object.may_be_upload)).collect())
     }
 
     pub async fn restore_covered_objects(
@@ -109,50 +189,52 @@ impl State {
         coverage: &Coverage,
         token: FencingToken,
         hashes: &[Hash],
+        report_blobs: ReportBlobs<'_>,
     ) -> Result<Set<Hash>> {
         let covered_objects = self.find_covered_objects(coverage, hashes).await?;
-        let mut hashes = Vec::from_iter(covered_objects.into_keys());
+        let mut hashes = hashes.to_vec();
+        hashes.retain(|hash| covered_objects.contains_key(hash));
         self.replication.omit_removed_objects(token, &mut hashes).await;
         let groups = self.group_covered_objects(coverage, &hashes).await?;
-        let create_request = |(packs, objects)| RestoreObjects { token, packs, objects };
-        let requests: Vec<_> = groups.into_iter().map(create_request).collect();
-        let (mut restored_hashes, started_at) = (Set::default(), Instant::now());
-        for round in requests.chunks(REQUESTS_PER_NODE * self.get_view().members().len().max(1)) {
-            restored_hashes.extend(self.delegate_restoration(round.to_vec()).await?);
+        let (pack_count, started_at) = (groups.len(), Instant::now());
+        let window = REQUESTS_PER_NODE * self.list_available_nodes().len().max(1);
+        let mut calls = stream::iter(groups)
+            .map(|group| self.delegate_restoration(RestoreObjects(token, group)))
+            .buffer_unordered(window);
+        let (mut restored_hashes, mut failed_count) = (Set::default(), 0);
+        // After a window of failures, the remaining packs would fail too.
+        while failed_count < window
+            && let Some(result) = calls.next().await
+        {
+            let handles = result.inspect_err(|_| failed_count += 1).unwrap_or_default();
+            restored_hashes.extend(handles.iter().map(|handle| handle.hash));
+            report_blobs(list_blob_hashes(handles.iter()));
         }
-        if !restored_hashes.is_empty() {
-            let (object_count, pack_count) = (restored_hashes.len(), requests.len());
-            let duration = started_at.elapsed();
-            tracing::info!(object_count, pack_count, ?duration, "restored objects from packs");
+        if pack_count > 0 {
+            let (object_count, duration) = (restored_hashes.len(), started_at.elapsed());
+            tracing::info!(
+                object_count,
+                pack_count,
+                failed_count,
+                ?duration,
+                "restored objects from packs"
+            );
         }
-        Ok(restored_hashes)
+        (failed_count == 0).then_some(restored_hashes).ok_or(ArchiveError::Unavailable)
     }
 
-    /// Spreads `requests` evenly over the available nodes, and those that fail over the remaining
-    /// nodes. This node makes the last attempt. Returns the restored hashes.
-    async fn delegate_restoration(&self, mut requests: Vec<RestoreObjects>) -> Result<Set<Hash>> {
-        let (mut restored_hashes, mut failed_nodes) = (Set::default(), Set::default());
+    /// Tries the nodes that the pack's name selects. This node makes the last attempt.
+    async fn delegate_restoration(&self, request: RestoreObjects) -> Result<Vec<Handle>> {
+        let mut failed_nodes = Vec::new();
         for attempt in 1..=ATTEMPT_COUNT {
             let mut nodes = self.list_available_nodes();
-            nodes.retain(|node| !failed_nodes.contains(node));
-            if nodes.is_empty() || attempt == ATTEMPT_COUNT {
-                nodes = vec![self.transport.get_local_index()];
+            nodes.retain(|node| !failed_nodes.contains(node) && attempt < ATTEMPT_COUNT);
+            let node = select_node(&request.1.packs[0], nodes.into_iter());
+            let node = node.unwrap_or(self.transport.get_local_index());
+            match self.call_nodes([(node, request.clone())], RESTORE_TIMEOUT).await.pop() {
+                Some(Some(Ok(handles))) => return Ok(handles),
+                _ => failed_nodes.push(node),
             }
-            let calls: Vec<_> =
-                nodes.into_iter().cycle().zip(std::mem::take(&mut requests)).collect();
-            let replies = self.call_nodes(calls.clone(), RESTORE_TIMEOUT).await;
-            for ((node, request), reply) in calls.into_iter().zip(replies) {
-                if let Some(Ok(hashes)) = reply {
-                    restored_hashes.extend(hashes);
-                } else {
-                    failed_nodes.insert(node);
-                    requests.push(request);
-                }
-            }
-            if requests.is_empty() {
-                return Ok(restored_hashes);
-            }
-            tracing::info!(attempt, pack_count = requests.len(), "some packs were not restored");
         }
         Err(ArchiveError::Unavailable)
     }
@@ -178,50 +260,85 @@ impl State {
         Ok(self.restorer.manifest.lock().insert((hash, Arc::new(listings))).1.clone())
     }
 
+    /// Restores the objects of `group` that no earlier request has restored.
+    async fn restore_group(
+        &self,
+        token: FencingToken,
+        mut group: PackGroup,
+    ) -> Result<Vec<Handle>> {
+        let lock = self.restorer.open_pack_lock(group.packs[0]);
+        let (mut was_decoded, mut handles) = (lock.lock().await, Vec::new());
+        if *was_decoded {
+            let hashes = Vec::from_iter(group.objects.keys().copied());
+            handles = self.find_stored_objects(token.tenant, &hashes).await;
+            handles.iter().for_each(|handle| _ = group.objects.remove(&handle.hash));
+        }
+        if !group.objects.is_empty() {
+            let _permit = self.restorer.decode_permits.acquire().await;
+            // A failure may leave an object with too few copies, which must not count as restored.
+            *was_decoded = false;
+            let restored = match group.packs[..] {
+                [pack] => self.restore_whole_objects(token, pack, &group.objects).await?,
+                _ => Vec::from_iter(self.restore_split_blob(token, &group).await?),
+            };
+            *was_decoded = true;
+            self.restorer.counts.lock().restored_object_count += restored.len() as u64;
+            handles.extend(restored);
+        }
+        Ok(handles)
+    }
+
     /// Every object is verified against its hash before it is stored.
-    async fn restore_from_packs(&self, request: RestoreObjects) -> Result<Vec<Hash>> {
-        let Some((first_pack, other_packs)) = request.packs.split_first() else {
-            return Ok(Vec::new());
-        };
-        let mut pieces = self.read_pieces(*first_pack).await?;
-        pieces.retain(|piece| request.objects.contains_key(&piece.handle.hash));
-        let hashes = pieces.iter().map(|piece| piece.handle.hash).collect();
-        let result = if !other_packs.is_empty()
-            && let Some(first) = pieces.pop()
-        {
-            let rest = stream::iter(other_packs.to_vec()).then(|pack| self.read_blob_range(pack));
-            let body = stream::iter([Ok(first.bytes)]).chain(rest);
-            let hash = Some(first.handle.hash);
-            let expected = ExpectedBlob { hash, size_bytes: Some(first.handle.size) };
-            let grant = request.token.create_restoration_grant(request.objects[&first.handle.hash]);
-            let grants = self.replication.select_restoration_grants(&grant, hash.as_slice()).await;
-            self.replication
-                .store_stream(&grants[0], first.position, expected, body)
-                .await
-                .map(drop)
+    async fn restore_whole_objects(
+        &self,
+        token: FencingToken,
+        pack: Hash,
+        requested: &BTreeMap<Hash, PackedObject>,
+    ) -> Result<Vec<Handle>> {
+        let extents = requested.iter().map(|(hash, object)| Some((*hash, object.extent.clone()?)));
+        let objects = if let Some(extents) = extents.collect() {
+            self.read_objects(pack, extents).await?
         } else {
-            let verify = |Piece { handle, position, bytes }| {
-                let object = Object::new(handle.kind, bytes).ok();
-                Some((object.filter(|object| object.handle() == handle)?, position))
-            };
-            let verify_all = move || pieces.into_iter().map(verify).collect::<Option<Vec<_>>>();
-            let objects =
-                self.tasks.run_blocking(verify_all).await.ok_or(ArchiveError::Unavailable)?;
-            let (uploads, others) = (objects.into_iter())
-                .partition(|(object, _)| request.objects[&object.handle().hash]);
-            let restore_group = |may_be_upload, objects: Vec<_>| async move {
-                if objects.is_empty() {
-                    return Ok(());
-                }
-                let grant = request.token.create_restoration_grant(may_be_upload);
-                self.replication.restore_objects(&grant, objects).await
-            };
-            restore_group(true, uploads).await.and(restore_group(false, others).await)
+            let mut pieces = self.read_pieces(pack).await?;
+            pieces.retain(|piece| requested.contains_key(&piece.handle.hash));
+            let verify_all =
+                move || pieces.into_iter().map(verify_piece).collect::<Option<Vec<_>>>();
+            self.tasks.run_blocking(verify_all).await.ok_or(ArchiveError::Unavailable)?
         };
-        result.map(|()| hashes).map_err(|error| {
-            tracing::warn!(%error, pack = %first_pack, "cannot store restored objects");
-            ArchiveError::Unavailable
-        })
+        let handles = objects.iter().map(|(object, _)| object.handle()).collect();
+        let (uploads, others) = (objects.into_iter())
+            .partition(|(object, _)| requested[&object.handle().hash].may_be_upload);
+        let store_objects = |may_be_upload, objects: Vec<_>| async move {
+            if objects.is_empty() {
+                return Ok(());
+            }
+            let grant = token.create_restoration_grant(may_be_upload);
+            self.replication.restore_objects(&grant, objects).await
+        };
+        let result = store_objects(true, uploads).await.and(store_objects(false, others).await);
+        result.map(|()| handles).map_err(convert_store_error)
+    }
+
+    /// Restores the one blob that fills the packs of `group`. Storing it verifies its hash.
+    async fn restore_split_blob(
+        &self,
+        token: FencingToken,
+        group: &PackGroup,
+    ) -> Result<Option<Handle>> {
+        let first = self.read_pieces(group.packs[0]).await?.pop();
+        let Some(first) = first.filter(|piece| group.objects.contains_key(&piece.handle.hash))
+        else {
+            return Ok(None);
+        };
+        let Handle { hash, size, .. } = first.handle;
+        let rest = stream::iter(group.packs[1..].to_vec()).then(|pack| self.read_blob_range(pack));
+        let body = stream::iter([Ok(first.bytes)]).chain(rest);
+        let expected = ExpectedBlob { hash: Some(hash), size_bytes: Some(size) };
+        let grant = token.create_restoration_grant(group.objects[&hash].may_be_upload);
+        let grants = self.replication.select_restoration_grants(&grant, &[hash]).await;
+        let result =
+            self.replication.store_stream(&grants[0], first.position, expected, body).await;
+        result.map(Some).map_err(convert_store_error)
     }
 
     async fn read_blob_range(&self, pack: Hash) -> std::io::Result<Bytes> {

@@ -2,13 +2,15 @@
 
 use crate::fragments::FragmentRecord;
 use crate::{Result, state::State};
-use hashfold_model::{Hash, Set};
+use hashfold_model::{Handle, Hash};
 use std::sync::{Arc, atomic::Ordering};
 use std::time::Duration;
 use tokio::time::sleep;
 
-/// Fragments have at most about 1 MiB, so this limits the scrub to about 50 MB a second.
-const VERIFICATION_DELAY: Duration = Duration::from_millis(20);
+const VERIFIED_BYTES_PER_SECOND: f64 = 50e6;
+/// The cost of one read, in bytes.
+const READ_COST_BYTES: u64 = 16 << 10;
+const PAGE_FRAGMENT_COUNT: usize = 4096;
 /// The first pause before a failed repair is tried again. It doubles.
 const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The fragments are verified in this many parts, so that a restart repeats little.
@@ -74,36 +76,67 @@ impl State {
     }
 
     async fn scrub_fragments(&self, verified_part: Option<u32>) -> Result<Option<RepairFailure>> {
-        let fragments = self.fragments.clone();
-        // A record is written before its fragment, so in this order a new fragment has its record.
-        let list = move || -> Result<_> {
-            let replicas = fragments.objects.list_replicas(Hash::default(), usize::MAX)?;
-            Ok((replicas, fragments.list_records()?))
-        };
-        let (replicas, records) = self.tasks.run_blocking(list).await?;
-        let recorded_hashes: Set<Hash> = records.iter().map(|(_, record)| record.hash).collect();
-        for hash in replicas.iter().map(|replica| replica.handle.hash) {
-            if !recorded_hashes.contains(&hash) {
-                self.restore_record(hash).await?;
-            }
-        }
-        let mut failure = None;
-        for (pack, record) in records {
-            if verified_part == Some(u32::from(pack.0[0]) % PART_COUNT) {
-                sleep(VERIFICATION_DELAY).await;
-                let objects = self.fragments.objects.clone();
-                self.tasks.run_blocking(move || objects.verify_object(&record.hash)).await?;
-            }
-            let is_expired = record.renewed_at_ms < self.control.get_pack_horizon_ms();
-            if !is_expired && self.fragments.is_lost(&pack, &record).await {
-                failure = failure.max(self.rebuild_fragment(pack, record).await.err());
-                // Decoding further packs would be in vain.
-                if failure == Some(RepairFailure::Storage) {
-                    break;
+        let (mut failure, mut recorded_count, mut next_pack) = (None, 0, Some(Hash::default()));
+        while let Some(first_pack) = next_pack {
+            let fragments = self.fragments.clone();
+            let read_page = move || -> Result<_> {
+                let (records, last_pack) =
+                    fragments.scan_records(first_pack, PAGE_FRAGMENT_COUNT)?;
+                let add_replica = |(pack, record): (Hash, FragmentRecord)| {
+                    (pack, record, fragments.objects.find_replica(&record.hash))
+                };
+                Ok((Vec::from_iter(records.into_iter().map(add_replica)), last_pack))
+            };
+            let (page, last_pack) = self.tasks.run_blocking(read_page).await?;
+            next_pack = last_pack.and_then(|pack| pack.get_successor());
+            for (pack, record, replica) in page {
+                let is_intact = match replica {
+                    Some(replica) if verified_part == Some(u32::from(pack.0[0]) % PART_COUNT) => {
+                        self.verify_fragment(replica.handle).await?
+                    }
+                    _ => replica.is_some(),
+                };
+                recorded_count += u64::from(is_intact);
+                // After a storage failure, decoding further packs would be in vain.
+                if !is_intact
+                    && failure != Some(RepairFailure::Storage)
+                    && record.renewed_at_ms >= self.control.get_pack_horizon_ms()
+                    && self.fragments.is_lost(&pack, &record).await
+                {
+                    failure = failure.max(self.rebuild_fragment(pack, record).await.err());
                 }
             }
         }
+        if self.fragments.objects.get_usage().durable_count != recorded_count {
+            self.restore_missing_records().await?;
+        }
         Ok(failure)
+    }
+
+    async fn verify_fragment(&self, Handle { hash, size, .. }: Handle) -> Result<bool> {
+        let cost_bytes = (size + READ_COST_BYTES) as f64;
+        sleep(Duration::from_secs_f64(cost_bytes / VERIFIED_BYTES_PER_SECOND)).await;
+        let objects = self.fragments.objects.clone();
+        Ok(self.tasks.run_blocking(move || objects.verify_object(&hash)).await?)
+    }
+
+    async fn restore_missing_records(&self) -> Result<()> {
+        let mut next_hash = Some(Hash::default());
+        while let Some(first_hash) = next_hash {
+            let fragments = self.fragments.clone();
+            let read_page = move || -> Result<_> {
+                let replicas = fragments.objects.list_replicas(first_hash, PAGE_FRAGMENT_COUNT)?;
+                let hashes = replicas.iter().map(|replica| replica.handle.hash);
+                let unrecorded = Vec::from_iter(hashes.filter(|hash| !fragments.has_record(hash)));
+                Ok((unrecorded, replicas.last().and_then(|last| last.handle.hash.get_successor())))
+            };
+            let unrecorded_hashes;
+            (unrecorded_hashes, next_hash) = self.tasks.run_blocking(read_page).await?;
+            for hash in unrecorded_hashes {
+                self.restore_record(hash).await?;
+            }
+        }
+        Ok(())
     }
 
     /// The fragment's renewal time is lost, so it is kept for another retention period.

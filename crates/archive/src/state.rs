@@ -33,9 +33,11 @@ pub struct State {
     pub view: watch::Receiver<Arc<ClusterView>>,
     pub fragments: FragmentStore,
     pub pack_index: PackIndex,
-    /// When the last batch started. The lock is held for one batch. It bounds memory, keeps concurrent
-    /// requests from packing an object twice, and lets a small request pass between larger batches.
+    /// When the last small request's batch started. The lock is held for one batch. It bounds memory,
+    /// and keeps concurrent requests from packing an object twice.
     pub batch_start_time: tokio::sync::Mutex<Option<Instant>>,
+    /// The same lock for the batches of large requests.
+    pub large_request_turn: tokio::sync::Mutex<()>,
     pub background: BackgroundQueue,
     pub packing_rate: PackingRate,
     pub restorer: Restorer,

@@ -4,6 +4,7 @@
 //! replica. Finding it costs far less than decoding a pack.
 
 use crate::protect::{TREE_READ_CONCURRENCY, list_entries};
+use crate::restore::{ReportBlobs, list_blob_hashes};
 use crate::{ArchiveError, Result, state::State};
 use futures::{StreamExt, stream};
 use hashfold_model::{
@@ -66,6 +67,7 @@ impl State {
         coverage: &Coverage,
         token: FencingToken,
         mut level: Vec<Hash>,
+        report_blobs: ReportBlobs<'_>,
     ) -> Result<()> {
         let (mut seen_hashes, meter) = (Set::default(), TransferMeter::default());
         while !level.is_empty() {
@@ -77,7 +79,10 @@ impl State {
             let found_hashes: Set<Hash> = found.iter().map(|found| found.handle.hash).collect();
             lost_hashes.extend(unrecorded_hashes.iter().filter(|h| !found_hashes.contains(*h)));
             stored.extend(found);
-            self.restore_objects(coverage, token, &lost_hashes).await?;
+            report_blobs(list_blob_hashes(stored.iter().map(|location| &location.handle)));
+            let is_lost = Set::from_iter(lost_hashes);
+            let lost_hashes = Vec::from_iter(level.iter().copied().filter(|h| is_lost.contains(h)));
+            self.restore_objects(coverage, token, &lost_hashes, report_blobs).await?;
             for result in self.replication.locate_objects(None, &lost_hashes).await {
                 stored.push(result.map_err(|_| ArchiveError::Unavailable)?);
             }
@@ -95,6 +100,12 @@ impl State {
             }
         }
         Ok(())
+    }
+
+    /// Those of `hashes` that are granted to `tenant`, and have a reachable copy.
+    pub async fn find_stored_objects(&self, tenant: TenantId, hashes: &[Hash]) -> Vec<Handle> {
+        let locations = self.survey_objects(tenant, hashes).await.stored;
+        locations.into_iter().map(|location| location.handle).collect()
     }
 
     /// Asks the holders, because one that is up may have lost its disk since it was recorded.

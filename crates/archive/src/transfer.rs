@@ -1,48 +1,45 @@
-//! Moves fragments: distributes a new pack, renews packs, and collects fragments to decode one.
+//! Distributes the fragments of a new pack, and renews packs.
 
-use crate::coding::{Fragment, PackLayout, Piece, decode_pieces, encode_pieces};
+use crate::coding::{Extent, PackLayout, Piece, encode_pieces};
 use crate::relay::{Route, compute_straggler_deadline};
 use crate::requirement::{PackStatus, Requirement};
 use crate::{ArchiveError, Result, state::State};
 use bytes::Bytes;
-use futures::stream::{self, FuturesUnordered, StreamExt};
-use hashfold_model::{CHUNK_BYTES, DiskId, Hash, Kind, NodeIndex, Object, wire};
+use futures::stream::{self, StreamExt};
+use hashfold_model::{CHUNK_BYTES, DiskId, Hash, Kind, NodeIndex, Object, Set, wire};
 use hashfold_transport::{Lane, Rpc};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, timeout_at};
 
-const FRAGMENT_TIMEOUT: Duration = Duration::from_secs(60);
+pub const FRAGMENT_TIMEOUT: Duration = Duration::from_secs(60);
 /// The unacknowledged fragment bytes of one pack, so that receivers pace their senders.
 const SEND_WINDOW_BYTES: usize = 16 << 20;
 /// A node refuses fragments while this many bytes of them wait for its disk.
 pub const MAX_UNSYNCED_BYTES: usize = 256 << 20;
-/// The fragments of one pack that are requested through relays at once.
-const READ_WINDOW_FRAGMENT_COUNT: usize = 256;
 const ATTEMPT_COUNT: usize = 3;
-const MAX_REENCODED_BYTES: usize = 256 << 20;
+/// Limits the fragments of a pack that is encoded again, as a multiple of the largest pack.
+const MAX_REENCODING_FACTOR: usize = 8;
 /// The packer sizes fragments to about one chunk, and cannot make them smaller.
 const MAX_SIZED_FRAGMENT_BYTES: usize = 2 * CHUNK_BYTES as usize;
 /// With every node up, the fragments of a pack have about 2.2 times its size.
 const MAX_EXPANSION_FACTOR: usize = 4;
-/// Requests in flight beyond the number of missing fragments, so one slow node delays nothing.
-const SPARE_REQUEST_COUNT: usize = 1;
 
 #[derive(Clone, Serialize, Deserialize)]
-struct HashedBytes {
+pub struct HashedBytes {
     hash: Hash,
     #[serde(deserialize_with = "wire::deserialize_transient")]
     bytes: Bytes,
 }
 
 impl HashedBytes {
-    fn new(object: &Object) -> Self {
+    pub fn new(object: &Object) -> Self {
         Self { hash: object.handle().hash, bytes: object.bytes().clone() }
     }
 
-    fn verify(self) -> Option<Object> {
+    pub fn verify(self) -> Option<Object> {
         Some(Object::from_blob(self.bytes)).filter(|object| object.handle().hash == self.hash)
     }
 }
@@ -63,15 +60,6 @@ impl Rpc for StoreFragment {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-struct ReadFragment(Hash);
-
-impl Rpc for ReadFragment {
-    const METHOD: u16 = 302;
-    const LANE: Lane = Lane::Bulk;
-    type Reply = Option<HashedBytes>;
-}
-
-#[derive(Clone, Serialize, Deserialize)]
 struct RenewFragments {
     packs: Arc<[Hash]>,
     renewed_at_ms: u64,
@@ -80,8 +68,15 @@ struct RenewFragments {
 impl Rpc for RenewFragments {
     const METHOD: u16 = 303;
     const LANE: Lane = Lane::Small;
-    /// Whether each pack's fragment is renewed.
-    type Reply = Result<Vec<bool>>;
+    /// The index of each pack's fragment, if it is renewed.
+    type Reply = Result<Vec<Option<usize>>>;
+}
+
+pub struct NewPack {
+    pub pack: Hash,
+    pub status: PackStatus,
+    /// One for each piece.
+    pub extents: Vec<Extent>,
 }
 
 async fn handle_store(state: Arc<State>, request: StoreFragment) -> bool {
@@ -97,11 +92,6 @@ async fn handle_store(state: Arc<State>, request: StoreFragment) -> bool {
 
 pub fn register_handlers(state: &Arc<State>) {
     state.register_relayed(handle_store);
-    state.register_relayed(|state, ReadFragment(pack)| async move {
-        let fragments = state.fragments.clone();
-        let result = state.tasks.run_blocking(move || fragments.read_fragment(&pack)).await;
-        result.map_err(ArchiveError::from).ok()?.as_ref().map(HashedBytes::new)
-    });
     state.register_relayed(|state, request: RenewFragments| async move {
         Ok(state.fragments.renew_fragments(&request.packs, request.renewed_at_ms).await?)
     });
@@ -114,31 +104,36 @@ impl State {
         disks.filter(|(node, _)| self.is_available(&view, *node)).collect()
     }
 
-    /// Encodes `pieces` as a new pack that meets `requirement`. Returns its name and status.
+    /// Encodes `pieces` as a new pack that meets `requirement`.
     /// `targets` are the disks for which the caller sized it. Fewer would multiply its fragments.
     pub async fn create_pack(
         &self,
         requirement: &Requirement,
         mut targets: Vec<DiskId>,
         pieces: Vec<Piece>,
-    ) -> Result<(Hash, PackStatus)> {
+    ) -> Result<NewPack> {
         let pieces = Arc::new(pieces);
         let payload_bytes = pieces.iter().map(|piece| piece.bytes.len()).sum();
+        let max_pack_bytes = self.get_max_pack_bytes() as usize;
         for attempt in 0..ATTEMPT_COUNT {
             let Some(data_count) = requirement.choose_data_count(targets.len()) else { break };
             let is_first_allowed =
                 attempt == 0 && is_well_sized(payload_bytes, data_count, targets.len());
-            if !is_first_allowed && !is_affordable(payload_bytes, data_count, targets.len()) {
+            if !is_first_allowed
+                && !is_affordable(payload_bytes, data_count, targets.len(), max_pack_bytes)
+            {
                 break;
             }
             let renewed_at_ms = self.get_renewal_time_ms();
             let mut status = PackStatus { data_count, holders: targets, renewed_at_ms };
             let (pieces, planned_status) = (pieces.clone(), status.clone());
             let encode = move || encode_pack(&pieces, &planned_status);
-            let Some((pack, fragments)) = self.tasks.run_blocking(encode).await else { break };
+            let Some((pack, extents, fragments)) = self.tasks.run_blocking(encode).await else {
+                break;
+            };
             self.send_fragments(requirement, &mut status, fragments).await;
             if requirement.is_met_by(&status) {
-                return Ok((pack, status));
+                return Ok(NewPack { pack, status, extents });
             }
             targets = status.holders;
         }
@@ -153,6 +148,7 @@ impl State {
         fragments: Vec<Object>,
     ) {
         let renewed_at_ms = status.renewed_at_ms;
+        let first_route = self.select_fragment_route(fragments[0].bytes().len());
         let create_request = |object| StoreFragment {
             fragment: HashedBytes::new(&object),
             renewed_at_ms,
@@ -164,8 +160,8 @@ impl State {
             requirement.disks.len() + status.data_count - requirement.max_required_count;
         let started_at = Instant::now();
         // Sending the missing fragments again costs much less than encoding a new pack.
-        for route in [Route::SkipStragglers, Route::Alternate] {
-            let groups = self.group_by_column(unsent.clone(), |((node, _), _)| *node);
+        for route in [first_route, Route::Alternate] {
+            let groups = self.group_for_route(route, unsent.clone(), |((node, _), _)| *node);
             let group_bytes =
                 groups.iter().map(|group| group.len() * group[0].1.fragment.bytes.len());
             let window = (SEND_WINDOW_BYTES / group_bytes.max().unwrap_or(1)).max(2);
@@ -221,14 +217,8 @@ impl State {
             .ok_or(ArchiveError::Unavailable)
     }
 
-    pub async fn read_layout(&self, holder: NodeIndex, pack: Hash) -> Result<PackLayout> {
-        let reply = self.call_nodes([(holder, ReadFragment(pack))], FRAGMENT_TIMEOUT).await.pop();
-        let object = reply.flatten().flatten().and_then(HashedBytes::verify);
-        let fragment = object.and_then(|object| Fragment::parse(object.bytes()));
-        fragment.map(|fragment| fragment.layout).ok_or(ArchiveError::Unavailable)
-    }
-
-    /// Renews `packs` with one message a disk. A holder that does not confirm is dropped.
+    /// Renews `packs` with one message a disk. Their holders become the disks that confirm, which
+    /// includes those that a refill has reached, or that missed the last renewal.
     pub async fn renew_packs(&self, requirement: &Requirement, packs: &mut [(Hash, PackStatus)]) {
         let renewed_at_ms = self.get_renewal_time_ms();
         let request =
@@ -238,107 +228,52 @@ impl State {
         let replies = self.call_nodes(requests, FRAGMENT_TIMEOUT).await;
         for (index, (_, status)) in packs.iter_mut().enumerate() {
             status.renewed_at_ms = renewed_at_ms;
-            status.holders.retain(|disk| {
-                let reply = disks.binary_search(disk).map(|offset| &replies[offset]);
-                matches!(reply, Ok(Some(Ok(flags))) if flags.get(index) == Some(&true))
+            // A refill may have rebuilt a fragment that a returning node also has.
+            let mut fragment_indexes = Set::default();
+            let holders = disks.iter().zip(&replies).filter(|(_, reply)| {
+                let Some(Ok(indexes)) = reply else { return false };
+                indexes.get(index).copied().flatten().is_some_and(|i| fragment_indexes.insert(i))
             });
+            status.holders = holders.map(|(disk, _)| *disk).collect();
         }
-    }
-
-    /// Asks the members for fragments of `pack` until it decodes. Those that are unavailable, or
-    /// that a relay did not reach, are asked last and directly.
-    pub async fn read_payload(&self, pack: Hash) -> Result<(PackLayout, Vec<u8>)> {
-        self.collect_payload(pack, true).await
-    }
-
-    pub async fn collect_payload(
-        &self,
-        pack: Hash,
-        asks_unavailable_nodes: bool,
-    ) -> Result<(PackLayout, Vec<u8>)> {
-        let view = self.get_view();
-        let (available, unavailable): (Vec<NodeIndex>, Vec<_>) = view
-            .members()
-            .iter()
-            .map(|m| m.index)
-            .partition(|node| self.is_available(&view, *node));
-        let mut groups = self.group_by_column(available, |node| *node);
-        let first = pack.get_prefix() as usize % groups.len().max(1);
-        groups.rotate_left(first);
-        let mut queue: VecDeque<_> =
-            groups.into_iter().map(|nodes| (nodes, Route::SkipStragglers)).collect();
-        if asks_unavailable_nodes {
-            queue.extend(unavailable.into_iter().map(|node| (vec![node], Route::Direct)));
-        }
-        let (mut calls, mut shards) = (FuturesUnordered::new(), BTreeMap::new());
-        let (mut missing_count, mut requested_count, mut known_layout) = (1, 0, None);
-        let layout = loop {
-            while requested_count < missing_count + SPARE_REQUEST_COUNT
-                && let Some((nodes, route)) = queue.pop_front_if(|(_, route)| {
-                    *route == Route::Direct || requested_count < READ_WINDOW_FRAGMENT_COUNT
-                })
-            {
-                requested_count += nodes.len();
-                let requests = nodes.iter().map(|node| (*node, ReadFragment(pack))).collect();
-                let call = self.call_group(requests, route, FRAGMENT_TIMEOUT);
-                calls.push(async move { (nodes, route, call.await) });
-            }
-            let (nodes, route, replies) = calls.next().await.ok_or(ArchiveError::Unavailable)?;
-            requested_count -= nodes.len();
-            for (node, reply) in nodes.into_iter().zip(replies) {
-                if reply.is_none() && route != Route::Direct {
-                    let index = queue.partition_point(|(_, route)| *route != Route::Direct);
-                    queue.insert(index, (vec![node], Route::Direct));
-                }
-                let object = reply.flatten().and_then(HashedBytes::verify);
-                let fragment = object.and_then(|object| Fragment::parse(object.bytes()));
-                if let Some(fragment) = fragment.filter(|fragment| fragment.layout.pack == pack) {
-                    shards.insert(fragment.index, fragment.shard);
-                    missing_count = fragment.layout.data_count.saturating_sub(shards.len());
-                    known_layout = Some(fragment.layout);
-                }
-            }
-            if let Some(layout) = known_layout.filter(|_| missing_count == 0) {
-                break layout;
-            }
-        };
-        drop(calls);
-        let payload = self.tasks.run_blocking(move || layout.decode_payload(&shards)).await;
-        Ok((layout, payload.ok_or(ArchiveError::Unavailable)?))
-    }
-
-    pub async fn read_pieces(&self, pack: Hash) -> Result<Vec<Piece>> {
-        let payload = self.read_any_encoding(pack).await?;
-        let pieces = self.tasks.run_blocking(move || decode_pieces(&payload)).await;
-        pieces.ok_or(ArchiveError::Unavailable)
     }
 }
 
 /// A pack is sized for the nodes that were available. If barely a majority of them acknowledged it,
 /// encoding it for those would take up to a full copy each, so the caller must make smaller packs.
-fn is_affordable(payload_bytes: usize, data_count: usize, fragment_count: usize) -> bool {
-    payload_bytes / data_count * fragment_count <= MAX_REENCODED_BYTES
+fn is_affordable(
+    payload_bytes: usize,
+    data_count: usize,
+    fragment_count: usize,
+    max_pack_bytes: usize,
+) -> bool {
+    payload_bytes / data_count * fragment_count <= MAX_REENCODING_FACTOR * max_pack_bytes
 }
 
-/// Whether a first attempt may exceed `MAX_REENCODED_BYTES`. A tree or a manifest is not split, so
+/// Whether a first attempt may exceed that limit. A tree or a manifest is not split, so
 /// near a bare majority all its full copies would be in memory at once. It waits for more nodes.
 fn is_well_sized(payload_bytes: usize, data_count: usize, fragment_count: usize) -> bool {
     payload_bytes / data_count <= MAX_SIZED_FRAGMENT_BYTES
         || fragment_count <= MAX_EXPANSION_FACTOR * data_count
 }
 
-/// Returns the pack's name, and one fragment for each of `status.holders`.
-fn encode_pack(pieces: &[Piece], status: &PackStatus) -> Option<(Hash, Vec<Object>)> {
-    let payload = encode_pieces(pieces);
+/// Returns the pack's name, the extents of `pieces`, and one fragment for each of `status.holders`.
+fn encode_pack(pieces: &[Piece], status: &PackStatus) -> Option<(Hash, Vec<Extent>, Vec<Object>)> {
+    let ((payload, extents), is_interleaved) = (encode_pieces(pieces), true);
     // The name covers the order of the holders, so a node never gets two fragments of one pack.
-    let pack = Kind::Blob.hash_bytes(&wire::encode(&(Kind::Blob.hash_bytes(&payload), status)));
+    let pack = Kind::Blob.hash_bytes(&wire::encode(&(
+        Kind::Blob.hash_bytes(&payload),
+        status,
+        is_interleaved,
+    )));
     let layout = PackLayout {
         pack,
         data_count: status.data_count,
         fragment_count: status.holders.len(),
         payload_length: payload.len(),
+        is_interleaved,
     };
-    Some((pack, layout.encode_fragments(payload)?))
+    Some((pack, extents, layout.encode_fragments(payload)?))
 }
 
 #[cfg(test)]
@@ -348,8 +283,8 @@ mod tests {
 
     #[test]
     fn a_full_pack_is_not_encoded_again_for_a_bare_majority_of_1000_nodes() {
-        assert!(is_affordable(BATCH_BYTES as usize, 270, 800));
-        assert!(!is_affordable(BATCH_BYTES as usize, 5, 505));
+        assert!(is_affordable(BATCH_BYTES as usize, 270, 800, BATCH_BYTES as usize));
+        assert!(!is_affordable(BATCH_BYTES as usize, 5, 505, BATCH_BYTES as usize));
     }
 
     #[test]

@@ -49,6 +49,8 @@ pub struct Cluster {
     pub processes: BTreeMap<NodeIndex, Process>,
     pub random: StdRng,
     pub network: SimulatedNetwork,
+    /// For the nodes that start from now on.
+    pub packing_memory_bytes: u64,
     founder_count: u32,
     founding_permit: Arc<MemoryPermit>,
     started_at: Instant,
@@ -71,6 +73,7 @@ impl Cluster {
             processes: BTreeMap::new(),
             random: StdRng::seed_from_u64(seed),
             network: SimulatedNetwork::new(seed),
+            packing_memory_bytes: 256 << 20,
             founder_count: node_count,
             founding_permit: Arc::default(),
             started_at: Instant::now(),
@@ -126,6 +129,7 @@ impl Cluster {
                 started_at_ms,
                 retention: RETENTION,
                 scrub_interval: SCRUB_INTERVAL,
+                packing_memory_bytes: self.packing_memory_bytes,
                 scale: Default::default(),
             },
             disk,
@@ -240,10 +244,18 @@ impl Cluster {
         (0..objects.len()).filter(is_lost).map(|index| hashes[index]).collect()
     }
 
+    pub fn has_replica(&self, object: &Object) -> bool {
+        self.processes.values().any(|process| process.store.is_durable(&object.handle().hash))
+    }
+
+    pub fn remove_replicas(&self, hashes: &[Hash]) {
+        self.processes.values().for_each(|process| process.store.remove_objects(hashes).unwrap());
+    }
+
     /// Removes every copy of `objects`, so that all their packs must decode, and restores them.
     pub async fn assert_restorable(&self, coverage: &Coverage, objects: &[Object]) {
         let hashes: Vec<Hash> = objects.iter().map(|object| object.handle().hash).collect();
-        self.processes.values().for_each(|process| process.store.remove_objects(&hashes).unwrap());
+        self.remove_replicas(&hashes);
         self.get_client().archive.restore_objects(coverage, TOKEN, &hashes).await.unwrap();
         assert_eq!(self.list_lost_hashes(objects).await, []);
     }

@@ -178,7 +178,11 @@ async fn a_packer_sends_no_more_than_its_window_before_an_acknowledgement() {
     let initial_bytes = transport.get_traffic_counts().sent_bytes;
     let root = Location { handle: blob.handle(), holders: [0][..].into() };
     let mut packing = Box::pin(archive.protect_objects(TENANT, vec![root]));
-    assert!(timeout(3 * delay, &mut packing).await.is_err());
+    // The packer first looks for hints.
+    while transport.get_traffic_counts().sent_bytes - initial_bytes < 1 << 20 {
+        assert!(timeout(delay / 10, &mut packing).await.is_err());
+    }
+    assert!(timeout(2 * delay - delay / 5, &mut packing).await.is_err());
     let sent_bytes = transport.get_traffic_counts().sent_bytes - initial_bytes;
     assert!((8 << 20..=16 << 20).contains(&sent_bytes), "{sent_bytes} bytes are in flight");
     assert_eq!(packing.await, Ok(()));
@@ -282,4 +286,27 @@ async fn packs_survive_any_minority_after_a_third_of_72_disks_are_replaced() {
     (24..59).for_each(|node| cluster.crash_node(node));
     cluster.wait_for_voter_count(72).await;
     cluster.assert_restorable(&coverage, &objects).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_packer_with_more_memory_creates_larger_packs_and_sends_them_directly() {
+    let mut cluster = Cluster::start(99, 0).await;
+    cluster.packing_memory_bytes = 1 << 30;
+    cluster.crash_node(1);
+    cluster.start_node(1).await;
+    cluster.wait_for_voter_count(99).await;
+    let blob = create_blob(&mut cluster, 38 << 20);
+    let Process { replication, archive, .. } = &cluster.processes[&1];
+    let position = ClusterView::find_owned_position(1, 0);
+    replication.store_objects(TENANT, position, vec![blob.clone()]).await.unwrap();
+    let meter = Meter::start(&cluster);
+    let root = Location { handle: blob.handle(), holders: [1][..].into() };
+    archive.protect_objects(TENANT, vec![root]).await.unwrap();
+    let sent_bytes = 99 * compute_mean(&meter.finish(&cluster, "packing")).sent_bytes;
+    assert!(sent_bytes < 5 * blob.handle().size / 2, "sent_bytes = {sent_bytes}");
+
+    let protection = cluster.processes[&1].control.list_protections(TENANT).unwrap().remove(0);
+    cluster.assert_restorable(&protection.coverage, &[blob]).await;
+    let counts = cluster.processes.values().map(|p| p.archive.get_restoration_counts());
+    assert_eq!(counts.map(|counts| counts.decoding_count).sum::<u64>(), 1);
 }

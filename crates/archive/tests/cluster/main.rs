@@ -1,5 +1,6 @@
 //! The archive on a simulated network, with the real control log and replication.
 
+mod costs;
 mod harness;
 mod large;
 mod resizing;

@@ -114,7 +114,11 @@ impl Services {
             reporter,
         )?;
         let archive = Archive::start(
-            ArchiveOptions::new(options.clock_origin_ms, *options.scale()),
+            ArchiveOptions::new(
+                options.clock_origin_ms,
+                options.memory_cache_bytes,
+                *options.scale(),
+            ),
             disk.clone(),
             Arc::new(store.clone()),
             replication.clone(),

@@ -87,6 +87,16 @@ impl ObjectStore {
         })
     }
 
+    /// Reads only `range` of a durable object of at most one chunk. The bytes may be damaged, so the
+    /// caller must verify whatever it derives from them.
+    pub fn read_unverified(
+        &self,
+        hash: &Hash,
+        range: std::ops::Range<usize>,
+    ) -> Result<Option<Vec<u8>>> {
+        self.shared.durable_segments.read_unverified(hash, range)
+    }
+
     /// Returns the bytes from `offset` to the end of its chunk, which is the unit of verification,
     /// whatever `_length_hint` is. They are empty if `offset` is the blob's size.
     pub fn read_blob(&self, hash: &Hash, offset: u64, _length_hint: u64) -> Result<Option<Bytes>> {

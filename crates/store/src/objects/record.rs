@@ -6,6 +6,7 @@ use crate::disk::{DiskFile, append_checksum, read_u64, strip_checksum};
 use crate::error::ignore_corruption;
 use hashfold_model::{Handle, Hash, Kind, Object};
 use serde::{Deserialize, Serialize};
+use std::ops::Range;
 
 pub const HEADER_BYTES: u64 = 32 + 1 + 3 * 8 + 8;
 const KINDS: [Kind; 3] = [Kind::Blob, Kind::Tree, Kind::Thunk];
@@ -45,6 +46,20 @@ impl Extent {
         output.push(KINDS.iter().position(|kind| *kind == self.kind).unwrap_or_default() as u8);
         output.extend([self.size, self.position, self.length].map(u64::to_le_bytes).as_flattened());
         append_checksum(output, start);
+    }
+
+    /// Returns `None` if `range` exceeds the object or the file.
+    pub fn read_unverified(
+        &self,
+        file: &dyn DiskFile,
+        range: Range<usize>,
+    ) -> Result<Option<Vec<u8>>> {
+        if range.end as u64 > self.length {
+            return Ok(None);
+        }
+        ignore_corruption(
+            file.read_range(self.offset + HEADER_BYTES + range.start as u64, range.len()),
+        )
     }
 
     /// Returns `None` if the bytes are truncated or do not have `hash`.

@@ -334,6 +334,16 @@ impl SegmentSet {
         }
     }
 
+    pub fn read_unverified(
+        &self,
+        hash: &Hash,
+        range: std::ops::Range<usize>,
+    ) -> Result<Option<Vec<u8>>> {
+        let Some(extent) = self.find_extent(hash)? else { return Ok(None) };
+        let Some(file) = self.open_segment(extent.segment)? else { return Ok(None) };
+        extent.read_unverified(&*file, range)
+    }
+
     /// The index entries that point into the sealed `segment`.
     pub fn list_live_records(&self, segment: u64) -> Result<Vec<(Hash, Extent)>> {
         let records = match self.open_segment(segment)? {
