@@ -10,6 +10,7 @@ use super::settlement::ClaimBaseline;
 use crate::rpc::partitions::LocatedInputs;
 use crate::rpc::{Assign, CALL_TIMEOUT, EndRun, Persistence};
 use crate::services::{Hold, Release};
+use crate::storage::InputRestoration;
 use hashfold_model::{Hash, Map, NodeIndex, NodeList, Resources, StepIndex};
 use hashfold_scheduler::{
     Epoch, PaymentStatus, Progress, ROOT_PARTITION, RecordedCost, Refusal, Report, RunId, RunOwner,
@@ -119,6 +120,7 @@ pub(crate) struct RunDriver {
     /// A hold ends the run, instead of this driver.
     is_held: bool,
     pub(super) is_locating: bool,
+    pub(super) restoration: InputRestoration,
     pub(super) location_attempt_count: u32,
 }
 
@@ -166,6 +168,7 @@ impl RunDriver {
             borrowed_values: Map::default(),
             is_held: false,
             is_locating: false,
+            restoration: InputRestoration::default(),
             location_attempt_count: 0,
         };
         driver.open_ledger();
@@ -369,9 +372,9 @@ impl RunDriver {
                 // Workers may be idle until the plan that this survey belongs to.
                 self.next_replanning = now;
             }
-            Event::Located(LocatedInputs { locations, lost_hashes }) => {
+            Event::Located(LocatedInputs { locations, lost_hashes, is_restoring }) => {
                 self.is_locating = false;
-                self.progress.finish_locating();
+                self.progress.finish_locating(is_restoring);
                 locations
                     .into_iter()
                     .for_each(|(i, location)| self.progress.set_object(i, location));

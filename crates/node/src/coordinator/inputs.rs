@@ -246,8 +246,11 @@ impl RunDriver {
         for hash in missing.iter().chain(&literal_hashes) {
             self.pins.entry(*hash).or_insert_with(|| coordinator.store.pin(*hash));
         }
+        let restoration = self.restoration.clone();
         self.spawn_event(async move {
-            tokio::time::sleep(delay).await;
+            if !restoration.wait_for_progress().await {
+                tokio::time::sleep(delay).await;
+            }
             coordinator.cache_lazy_thunks(&graph, &hashes, &context);
             let holders = [coordinator.index][..].into();
             let locate_literal = |(index, object): (u32, Object)| {
@@ -256,18 +259,11 @@ impl RunDriver {
             let literals: Map<u32, Location> =
                 coordinator.cache_literals(&graph).into_iter().map(locate_literal).collect();
             indexes.retain(|index| !literals.contains_key(index));
-            let keys: Vec<Hash> = indexes.iter().map(|i| graph.objects()[*i as usize]).collect();
-
-            let mut results = coordinator.replication.locate_objects(None, &keys).await;
-            let view = coordinator.get_view();
-            let lost = keys.iter().zip(&results).filter(|(_, result)| {
-                let mut holders = result.iter().flat_map(|location| &location.holders);
-                !holders.any(|holder| coordinator.is_reachable(&view, *holder))
-            });
-            missing.extend(lost.map(|(key, _)| key));
-            if coordinator.storage.restore_job_inputs(context.job, &graph, &missing).await {
-                results = coordinator.replication.locate_objects(None, &keys).await;
-            }
+            let storage = &coordinator.storage;
+            let (located, is_restoring) = storage
+                .locate_or_restore_inputs(context.job, &graph, &indexes, &mut missing, &restoration)
+                .await;
+            let checks_loss = checks_loss && !is_restoring;
             let mut lost_hashes = match checks_loss {
                 true => coordinator.storage.find_unrecoverable_objects(context.job, &missing).await,
                 false => Default::default(),
@@ -278,11 +274,12 @@ impl RunDriver {
                 lost_hashes
                     .extend(replication.find_deleted_objects(context.tenant, &missing).await);
             }
-            let located = (indexes.into_iter().zip(results))
-                .filter_map(|(index, result)| Some((index, result.ok()?)));
-            let locations = located.chain(literals).collect();
-            let located =
-                LocatedInputs { locations, lost_hashes: lost_hashes.into_iter().collect() };
+            let locations = located.into_iter().chain(literals).collect();
+            let located = LocatedInputs {
+                locations,
+                lost_hashes: lost_hashes.into_iter().collect(),
+                is_restoring,
+            };
             requests.send_replies(&located);
             Event::Located(located)
         });

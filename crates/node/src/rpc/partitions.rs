@@ -111,4 +111,6 @@ pub struct LocatedInputs {
     pub locations: Vec<(u32, Location)>,
     /// The objects that cannot be restored.
     pub lost_hashes: Vec<Hash>,
+    /// Other objects are still being restored.
+    pub is_restoring: bool,
 }

@@ -2,13 +2,12 @@
 
 use super::Storage;
 use crate::logging::LogError;
-use crate::types::list_stored_objects;
 use hashfold_archive::find_output_epoch;
 use hashfold_control::JobEntry;
-use hashfold_model::{Coverage, Graph, Hash, JobId, TenantId};
+use hashfold_model::{Coverage, Hash, JobId, TenantId};
 use hashfold_replication::FencingToken;
 
-fn find_input_packs(entry: &JobEntry) -> Option<&Coverage> {
+pub(super) fn find_input_packs(entry: &JobEntry) -> Option<&Coverage> {
     let packs =
         entry.coverage.as_ref().filter(|coverage| matches!(coverage, Coverage::Packs { .. }));
     packs.filter(|coverage| find_output_epoch(coverage).is_none())
@@ -55,35 +54,5 @@ impl Storage {
         let token = self.read_pack_token(entry);
         let result = self.archive.restore_covered_objects(coverage, token, hashes).await;
         result.log_error("restore from packs").is_some_and(|hashes| !hashes.is_empty())
-    }
-
-    /// Like [`Self::restore_job_objects`], but only if one of `hashes` is still lost, and then also
-    /// restores every other lost input of `graph`. Inputs are lost together, and a step reports
-    /// only one at a time.
-    pub(crate) async fn restore_job_inputs(
-        &self,
-        job: JobId,
-        graph: &Graph,
-        hashes: &[Hash],
-    ) -> bool {
-        let Ok(Some(entry)) = self.control.get_job(job) else { return false };
-        let (tenant, Some(coverage)) = (entry.spec.tenant, find_input_packs(&entry)) else {
-            return self.restore_job_objects(job, hashes).await;
-        };
-        let restoring = async {
-            let mut roots = self.archive.list_lost_objects(coverage, tenant, hashes).await?;
-            if roots.is_empty() {
-                return Ok(());
-            }
-            tracing::info!(%job, lost_count = roots.len(), "restoring the job's inputs");
-            roots.extend(list_stored_objects(graph).map(|(_, hash)| hash));
-            let roots = self.omit_version_1_deletions(job, roots).await;
-            let token = self.read_pack_token(&entry);
-            self.archive.restore_lost_objects(coverage, token, roots).await
-        };
-        if let Err(error) = restoring.await {
-            tracing::debug!(%job, %error, "not every lost input was restored from packs");
-        }
-        !hashes.is_empty()
     }
 }

@@ -3,6 +3,7 @@
 mod attachments;
 mod downloads;
 mod graph_limits;
+mod input_restoration;
 mod job_inputs;
 mod locate;
 mod lost_objects;
@@ -13,6 +14,7 @@ mod restore;
 mod version_1_deletions;
 
 pub(crate) use attachments::Description;
+pub(crate) use input_restoration::InputRestoration;
 pub use locate::{AbsenceProof, ObjectStatus};
 pub(crate) use recent_inputs::{UnconfirmedInputs, check_input_statuses};
 

@@ -8,7 +8,7 @@ use hashfold_model::{Hash, JobId, Object, wire};
 use hashfold_node::{AnswerStatus, JobOptions};
 use hashfold_replication::Grant;
 use hashfold_store::Disk;
-use serde_json::json;
+use serde_json::{Value, json};
 use std::time::Duration;
 use tokio::time::sleep;
 
@@ -23,29 +23,52 @@ fn sum_method_bytes(cluster: &Cluster, method: u16) -> u64 {
     counts.filter(|counts| counts.method == method).map(|counts| counts.bytes).sum()
 }
 
+/// Returns an accepted job, its graph, and the number of its inputs that were on `crashed_nodes` only.
+async fn lose_inputs(cluster: &mut Cluster, crashed_nodes: [u32; 4]) -> (JobId, Vec<Value>, u64) {
+    let mut lines = vec![cluster.upload_module("toolbox").await];
+    for index in 0..INPUT_COUNT {
+        let (input, bytes) = (format!("input-{index}"), format!("{index:0INPUT_BYTES$}"));
+        lines.push(cluster.upload_scattered_blob(&input, bytes.into()).await);
+        let command = "spin 500000 sum";
+        lines.push(create_step(&format!("output-{index}"), "toolbox", command, &[&input]));
+    }
+    let graph = parse_graph(&lines);
+    let job = cluster.submit_graph(&graph, JobOptions::default()).await;
+    cluster.get_gateway().jobs.wait_until_accepted(TENANT, job).await.unwrap();
+    crashed_nodes.iter().for_each(|node| cluster.crash_node(*node));
+    let is_stored = |hash| cluster.nodes.values().any(|node| node.store().is_durable(hash));
+    let lost_count = graph.objects().iter().filter(|hash| !is_stored(hash)).count() as u64;
+
+    (job, lines, lost_count)
+}
+
+#[tokio::test(start_paused = true)]
+async fn steps_with_live_inputs_finish_while_lost_inputs_are_restored() {
+    for crashed_nodes in [[0, 2, 4, 6], [1, 2, 4, 6]] {
+        let mut cluster = Cluster::start(CLUSTER_SIZE).await;
+        let (job, _, lost_count) = lose_inputs(&mut cluster, crashed_nodes).await;
+        (0..CLUSTER_SIZE).for_each(|node| cluster.network.block_method(node, RESTORE_OBJECTS));
+        sleep(Duration::from_secs(30)).await;
+        let status = cluster.get_gateway().jobs.get_job_status(TENANT, job).await.unwrap();
+        let waiting_count = u64::from(INPUT_COUNT) - status.finished_step_count;
+        assert!(
+            (1..=lost_count).contains(&waiting_count),
+            "{lost_count} inputs are lost: {status:?}"
+        );
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn lost_inputs_are_restored_once_and_before_workers_search_for_them() {
     for crashed_nodes in [[0, 2, 4, 6], [1, 2, 4, 6]] {
         let mut cluster = Cluster::start(CLUSTER_SIZE).await;
-        let mut lines = vec![cluster.upload_module("toolbox").await];
-        for index in 0..INPUT_COUNT {
-            let (input, bytes) = (format!("input-{index}"), format!("{index:0INPUT_BYTES$}"));
-            lines.push(cluster.upload_scattered_blob(&input, bytes.into()).await);
-            let command = "spin 500000 sum";
-            lines.push(create_step(&format!("output-{index}"), "toolbox", command, &[&input]));
-        }
-        let graph = parse_graph(&lines);
-        let job = cluster.submit_graph(&graph, JobOptions::default()).await;
-        cluster.get_gateway().jobs.wait_until_accepted(TENANT, job).await.unwrap();
-        crashed_nodes.iter().for_each(|node| cluster.crash_node(*node));
-        let is_stored = |hash| cluster.nodes.values().any(|node| node.store().is_durable(hash));
-        let lost_count = graph.objects().iter().filter(|hash| !is_stored(hash)).count() as u64;
-
+        let (job, lines, lost_count) = lose_inputs(&mut cluster, crashed_nodes).await;
         cluster.assert_answers(&lines, &cluster.wait_for_report(job).await);
-        // Both ends count a hash of 32 bytes, in the request and in the reply.
-        let restored_count = sum_method_bytes(&cluster, RESTORE_OBJECTS) / (4 * 32);
+        let counts = || cluster.nodes.values().map(|node| node.archive().get_restoration_counts());
+        let restored_count: u64 = counts().map(|counts| counts.restored_object_count).sum();
+        // The description may be lost too.
         assert!(
-            (lost_count / 2..lost_count * 3 / 2).contains(&restored_count),
+            (lost_count..=lost_count + 1).contains(&restored_count),
             "{restored_count} objects were restored, and {lost_count} lost"
         );
         let searched_count = sum_method_bytes(&cluster, FIND_OBJECTS) / (2 * 32 * 4);

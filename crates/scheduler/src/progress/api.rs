@@ -222,8 +222,8 @@ impl Progress {
         self.placement.start_locating();
     }
 
-    pub fn finish_locating(&mut self) {
-        self.placement.finish_locating();
+    pub fn finish_locating(&mut self, has_pending_objects: bool) {
+        self.placement.finish_locating(has_pending_objects);
     }
 
     pub fn list_stored_selections<'a>(

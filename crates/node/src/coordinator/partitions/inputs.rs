@@ -38,7 +38,13 @@ impl InputRequests {
             let indexes = Set::from_iter(request.indexes);
             let locations = located.locations.iter().filter(|(index, _)| indexes.contains(index));
             let lost_hashes = located.lost_hashes.clone();
-            reply.send(LocatedInputs { locations: locations.cloned().collect(), lost_hashes }).ok();
+            reply
+                .send(LocatedInputs {
+                    locations: locations.cloned().collect(),
+                    lost_hashes,
+                    ..*located
+                })
+                .ok();
         }
     }
 }

@@ -1,8 +1,8 @@
 //! The locations of the graph's stored objects, and the restoration of lost ones.
 //!
-//! Planning waits for a restoration. A plan made meanwhile would place the consumers of the blocked
-//! steps far from the restored objects, and each worker that was assigned a lost object would ask
-//! every node for it.
+//! Planning waits until the lost objects are known, since each worker that was assigned one would ask
+//! every node for it. While they are restored, it omits the steps that depend on them, which it would
+//! otherwise place far from the restored objects.
 
 use super::Placement;
 use crate::progress::dependencies::Dependencies;
@@ -37,6 +37,8 @@ pub(crate) struct StoredObjects {
     /// An object that a nested run needs, and that only an enclosing run can restore or recompute.
     pub irreplaceable: Option<Hash>,
     restoration: Restoration,
+    /// The last attempt to locate objects found that some are being restored.
+    has_pending_objects: bool,
 }
 
 impl StoredObjects {
@@ -131,10 +133,35 @@ impl Placement {
         self.objects.advance_restoration(Restoration::Requested, Restoration::Running);
     }
 
-    /// That attempt has ended, whatever it found.
-    pub fn finish_locating(&mut self) {
+    /// That attempt has ended, whatever it found. With `has_pending_objects`, a later one finds more.
+    pub fn finish_locating(&mut self, has_pending_objects: bool) {
+        self.needs_replanning |= self.objects.has_pending_objects && !has_pending_objects;
+        self.objects.has_pending_objects = has_pending_objects;
         self.needs_replanning |=
             self.objects.advance_restoration(Restoration::Running, Restoration::None);
+    }
+
+    /// While objects are restored, drops those of the topologically ordered `steps` that wait for a
+    /// step without a worker.
+    pub(super) fn omit_blocked_consumers(
+        &self,
+        dependencies: &Dependencies,
+        steps: &mut Vec<StepIndex>,
+    ) {
+        if !self.objects.has_pending_objects || self.objects.unlocated.is_empty() {
+            return;
+        }
+        let mut is_planned = vec![false; dependencies.steps.len()];
+        steps.retain(|step| {
+            is_planned[*step as usize] = dependencies.graph.iterate_demands(*step).all(|input| {
+                let state = &dependencies.steps[input];
+                is_planned[input as usize]
+                    || !(state.is_pending() || state.is_lost())
+                    || state.is_import()
+                    || self.dispatcher.find_worker(input).is_some()
+            });
+            is_planned[*step as usize]
+        });
     }
 
     /// The demanded selections of a path from a located object. `graph` is the run's graph.

@@ -132,6 +132,7 @@ impl Placement {
         let workers = self.dispatcher.worker_set.list_ready_workers(self.dispatcher.now);
         let RemainingWork { unassigned_steps: mut steps, unsurveyed_steps } =
             self.find_remaining_work(dependencies, verification);
+        self.omit_blocked_consumers(dependencies, &mut steps);
         self.dispatcher.has_returned_steps = false;
         self.needs_replanning = false;
         let fixed_nodes =
