@@ -50,14 +50,15 @@ fn generate_key() -> Result<KeyPair, CredentialsError> {
     KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).map_err(convert_error)
 }
 
-/// Prefers AES-128-GCM, which is the fastest suite on CPUs with AES instructions, and X25519. The
-/// provider's first key exchange, on P-384, takes most of a handshake's time.
+/// Prefers AES-128-GCM, which is the fastest suite on CPUs with AES instructions. It omits the key
+/// exchange on P-384. A rustls server demands that one if both sides support it, whatever their order,
+/// which costs a round trip and most of a handshake's CPU time.
 fn create_provider() -> Arc<CryptoProvider> {
     #[expect(deprecated, reason = "only for its lack of post-quantum key exchange")]
     let mut provider = ring::default_provider();
     let preferred = ring::cipher_suite::TLS13_AES_128_GCM_SHA256;
     provider.cipher_suites.sort_by_key(|suite| *suite != preferred);
-    provider.kx_groups.sort_by_key(|group| group.name() != NamedGroup::X25519);
+    provider.kx_groups.retain(|group| group.name() != NamedGroup::secp384r1);
     Arc::new(provider)
 }
 
@@ -156,6 +157,19 @@ impl Credentials {
 mod tests {
     use super::*;
     use std::time::Duration;
+
+    #[test]
+    fn peers_agree_on_x25519_without_a_retry() {
+        let (client, server) = Credentials::generate().unwrap().create_peer_configs().unwrap();
+        let mut client = rustls::ClientConnection::new(client.into(), get_peer_name()).unwrap();
+        let mut server = rustls::ServerConnection::new(server.into()).unwrap();
+        let mut hello = Vec::new();
+        client.write_tls(&mut hello).unwrap();
+        server.read_tls(&mut &hello[..]).unwrap();
+        server.process_new_packets().unwrap();
+        assert_eq!(server.handshake_kind(), Some(rustls::HandshakeKind::Full));
+        assert_eq!(server.negotiated_key_exchange_group().unwrap().name(), NamedGroup::X25519);
+    }
 
     #[test]
     fn certificate_is_valid_at_the_unix_epoch() {
