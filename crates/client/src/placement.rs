@@ -12,6 +12,13 @@ use std::collections::{BTreeMap, BinaryHeap};
 
 /// A home takes this much, or a quarter more than its share. Its further inputs form runs of that weight.
 const MIN_HOME_WEIGHT: u64 = 16 << 20;
+/// One upload may be a shard of a graph. On all workers, each step of its reductions would read from
+/// other nodes. So beyond this many homes, each needs `HOME_STEP_COUNT` steps or `HOME_BYTES` bytes.
+const MIN_HOME_COUNT: usize = 8;
+const HOME_STEP_COUNT: usize = 128;
+const HOME_BYTES: u64 = 32 << 20;
+/// A node is a home of about `MIN_HOME_COUNT` shards.
+const RUNS_PER_HOME: u64 = RUNS_PER_NODE / MIN_HOME_COUNT as u64;
 /// More runs balance the load better. Fewer runs keep more of a reduction on one node.
 const RUNS_PER_NODE: u64 = 16;
 /// What an object costs besides its bytes.
@@ -40,6 +47,20 @@ impl PlanningState for UnplacedObjects {
     }
 }
 
+/// Consecutive workers, which are neighbors in the transport's grid. The result is sorted.
+fn select_home_workers(
+    mut workers: Vec<WorkerCapacity>,
+    first_index: usize,
+    (step_count, objects): (usize, &[LocalObject]),
+) -> Vec<WorkerCapacity> {
+    let size_bytes: u64 = objects.iter().map(|object| object.handle.size).sum();
+    let count = (step_count / HOME_STEP_COUNT).max(size_bytes.div_ceil(HOME_BYTES) as usize);
+    workers.rotate_left(first_index);
+    workers.truncate(count.max(MIN_HOME_COUNT));
+    workers.sort_unstable_by_key(|worker| worker.node);
+    workers
+}
+
 /// The homes of those of `objects` that few steps of `graph` name.
 pub fn plan_homes(
     graph: &Graph,
@@ -58,12 +79,14 @@ pub fn plan_homes(
     let state = UnplacedObjects(graph.objects().iter().map(describe).collect());
     let outputs = graph.labels().iter().filter(|label| label.is_output).map(|label| label.step);
     let topology = Topology::new(graph, &outputs.collect::<Vec<_>>());
+    let first_index = (draw_seed(objects) % workers.len() as u64) as usize;
+    let first_node = workers[first_index].node;
     let planner = Planner {
         graph,
         topology: &topology,
         state: &state,
-        workers: &workers,
-        first_node: workers[(draw_seed(objects) % workers.len() as u64) as usize].node,
+        workers: &select_home_workers(workers, first_index, (topology.order().len(), objects)),
+        first_node,
         policy: Default::default(),
     };
     for (step, node) in topology.order().iter().zip(planner.plan_steps(topology.order()).nodes) {
@@ -119,8 +142,10 @@ pub fn plan_positions(
         return positions;
     };
     nodes.rotate_left(rotation as usize);
-    let node_weight = objects.iter().map(get_weight).sum::<u64>() / nodes.len() as u64;
-    let home_weight = MIN_HOME_WEIGHT.max(node_weight + node_weight / 4);
+    let total_weight: u64 = objects.iter().map(get_weight).sum();
+    let node_weight = total_weight / nodes.len() as u64;
+    let shard_home_weight = (total_weight / MIN_HOME_COUNT as u64).min(HOME_BYTES);
+    let home_weight = MIN_HOME_WEIGHT.max(node_weight.max(shard_home_weight) / 4 * 5);
 
     let mut residents: BTreeMap<NodeIndex, (Vec<usize>, u64)> = BTreeMap::new();
     let (mut others, mut overflows) = (Vec::new(), BTreeMap::<NodeIndex, Vec<usize>>::new());
@@ -154,8 +179,12 @@ pub fn plan_positions(
         indexes.iter().for_each(|index| positions[*index] = position);
     };
     let run_weights = (MIN_RUN_WEIGHT.max(node_weight / RUNS_PER_NODE), node_weight);
-    for (node, (indexes, _)) in &residents {
-        split_runs(objects, indexes, run_weights).into_iter().for_each(|run| place_run(*node, run));
+    // A node's runs from all shards should be as many as those from one upload.
+    let run_count =
+        (RUNS_PER_NODE * residents.len() as u64 / nodes.len() as u64).max(RUNS_PER_HOME);
+    for (node, (indexes, weight)) in &residents {
+        let weights = (run_weights.0.max(weight / run_count), node_weight.max(weight / run_count));
+        split_runs(objects, indexes, weights).into_iter().for_each(|run| place_run(*node, run));
     }
     let get_load = |node| residents.get(node).map_or(0, |(_, weight)| *weight);
     let mut loads: BinaryHeap<_> = nodes.iter().map(get_load).zip(0..).map(Reverse).collect();
@@ -238,26 +267,49 @@ mod tests {
         assert_eq!(holders.chunk_by(|first, second| first == second).count(), 10);
     }
 
-    /// Each of eight chains reads a new input at each of 50 steps, and the inputs arrive by level.
-    #[test]
-    fn inputs_of_a_chain_share_their_first_holder() {
-        let (view, objects) = (create_view(8), create_objects(400, 1 << 20, 1));
+    /// Each of `chain_count` chains reads a new one of `objects` at each step, and they arrive by level.
+    fn create_chains(objects: &[LocalObject], chain_count: usize) -> Graph {
         let (mut builder, mut steps) = (GraphBuilder::default(), Vec::new());
         let module = Edge::Object(builder.add_literal("module".into()));
         for (index, object) in objects.iter().enumerate() {
             let mut edges = vec![module, Edge::Object(builder.add_object(object.handle.hash))];
-            edges.extend(index.checked_sub(8).map(|previous| Edge::Strict(steps[previous])));
+            edges.extend(
+                index.checked_sub(chain_count).map(|previous| Edge::Strict(steps[previous])),
+            );
             let paths = (1..edges.len()).map(|input| format!("/in/{input}")).collect();
             let operation = Operation::Apply(Application { paths, ..Application::default() });
             steps.push(builder.add_step(&operation, &edges, Default::default()).unwrap());
             builder.add_label(Label {
                 name: index.to_string(),
                 step: steps[index],
-                is_output: index >= 392,
+                is_output: index + chain_count >= objects.len(),
             });
         }
-        let positions =
-            plan_positions(&objects, &plan_homes(&builder.finish().0, &objects, &view), &view);
+        builder.finish().0
+    }
+
+    #[test]
+    fn homes_are_few_consecutive_workers_unless_the_upload_is_large() {
+        let view = create_view(240);
+        for (count, size, expected_count) in
+            [(240, 80 << 10, 8), (240, 4 << 20, 30), (30_720, 1, 240)]
+        {
+            let objects = create_objects(count, size, 1);
+            let homes = plan_homes(&create_chains(&objects, objects.len()), &objects, &view);
+            let positions = plan_positions(&objects, &homes, &view);
+            let mut holders: Vec<_> =
+                positions.iter().map(|at| view.select_holders(*at)[0]).collect();
+            holders.dedup();
+            assert_eq!(holders.len(), expected_count, "{count} objects of {size} bytes");
+            assert!(holders.is_sorted_by(|first, second| (first + 1) % 240 == *second));
+        }
+    }
+
+    #[test]
+    fn inputs_of_a_chain_share_their_first_holder() {
+        let (view, objects) = (create_view(8), create_objects(400, 1 << 20, 1));
+        let homes = plan_homes(&create_chains(&objects, 8), &objects, &view);
+        let positions = plan_positions(&objects, &homes, &view);
         let mut holders: Vec<_> = positions.iter().map(|at| view.select_holders(*at)[0]).collect();
         assert_eq!(holders[8..], holders[..392]);
         holders[..8].sort_unstable();
