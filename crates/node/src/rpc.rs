@@ -8,8 +8,8 @@ use hashfold_model::{
 };
 use hashfold_replication::Grant;
 use hashfold_scheduler::{
-    Assignment, ComputationRecord, Epoch, KnownValue, Loan, PaymentStatus, Refusal, Report,
-    RunContext, RunId, RunOwner, Spending, StepRequest, Ticket, WorkerStatus,
+    Assignment, ComputationRecord, Epoch, KnownValue, LoadSignal, Loan, PaymentStatus, Refusal,
+    Report, RunContext, RunId, RunOwner, Spending, StepRequest, Ticket, WorkerStatus,
 };
 use hashfold_transport::{Lane, Rpc};
 use serde::{Deserialize, Serialize};
@@ -83,12 +83,9 @@ pub struct LentValue {
     pub has_closure: bool,
 }
 
-/// The sender has steps that will wait this long for a slot, or with `None` no longer has any.
 #[derive(Serialize, Deserialize)]
-pub struct Advertise {
-    pub wait: Option<Duration>,
-}
-define_rpc!(Advertise, 462, ());
+pub struct SignalLoad(pub LoadSignal);
+define_rpc!(SignalLoad, 462, ());
 
 #[derive(Serialize, Deserialize)]
 pub struct RequestSteps(pub StepRequest);

@@ -11,6 +11,7 @@ use hashfold_model::{
 };
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+use std::time::Duration;
 
 /// Names one partition of a plan, whichever node owns it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -358,6 +359,17 @@ pub enum Refusal {
     Unavailable,
     /// Its disk refuses results.
     DiskFull(DiskShortage),
+}
+
+/// What workers tell one another about their load. A lost signal only delays a handover.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum LoadSignal {
+    /// The sender has steps that will wait this long for a slot.
+    Advertisement(Duration),
+    /// It no longer has any. With `awaits_subscription`, it advertises again once it has one.
+    Retraction { awaits_subscription: bool },
+    /// The sender is idle, and would make this request.
+    Subscription(StepRequest),
 }
 
 /// What an idle worker tells a busy one when it asks for steps.

@@ -2,10 +2,9 @@
 
 use super::deliveries::is_pushed;
 use super::{Departure, Worker};
-use crate::rpc::{Advertise, Assign, CALL_TIMEOUT, RequestSteps, StepReply};
+use crate::rpc::{Assign, CALL_TIMEOUT, RequestSteps, StepReply};
 use hashfold_model::{ClusterView, Edge, NodeIndex};
 use hashfold_scheduler::{Assignment, StepRequest};
-use std::time::Duration;
 use tokio::time::Instant;
 
 /// With a grid, a worker offers its steps to this many of the next workers in its row and in its
@@ -55,10 +54,6 @@ impl Worker {
     pub(super) fn list_peers(&self, view: &ClusterView) -> Vec<NodeIndex> {
         let near_peer_count = self.options.scale().near_peer_count;
         select_peers(view, self.index, near_peer_count, self.transport.get_grid_width())
-    }
-
-    pub(super) fn advertise_steps(&self, (nodes, wait): (Vec<NodeIndex>, Option<Duration>)) {
-        self.transport.multicast(&nodes, Advertise { wait });
     }
 
     /// A suspect, slow or cut-off node, or one with a full disk, gets no steps from coordinators either.

@@ -37,7 +37,8 @@ use crate::component::{Component, deref_to_services};
 use crate::coordinator::Coordinator;
 use crate::faults::FaultLog;
 use crate::rpc::{
-    Advertise, Assign, Compile, Deliver, DeliverBulk, EndRun, ReleaseLoans, RequestSteps, StopSteps,
+    Assign, Compile, Deliver, DeliverBulk, EndRun, ReleaseLoans, RequestSteps, SignalLoad,
+    StopSteps,
 };
 use crate::services::{Hold, Release, Services};
 pub(crate) use compilation::compute_compile_timeout;
@@ -284,8 +285,8 @@ impl Worker {
             |worker, _, DeliverBulk(message)| async move { worker.handle_delivery(message) },
         );
         self.register(|worker, _, ReleaseLoans(ids)| async move { worker.loans.end_loans(&ids) });
-        self.register(|worker, from, Advertise { wait }| async move {
-            worker.update_worker(|state| state.queue.handle_advertisement(from, wait));
+        self.register(|worker, from, SignalLoad(signal)| async move {
+            worker.update_worker(|state| state.queue.handle_load_signal(from, signal));
         });
         self.register(|worker, from, RequestSteps(request)| async move {
             worker.hand_over_steps(from, &request)
@@ -341,8 +342,8 @@ impl Worker {
         if let Some(request) = effects.step_request {
             self.tasks.spawn(self.clone().request_steps(request));
         }
-        if let Some(advertisement) = effects.advertisement {
-            self.advertise_steps(advertisement);
+        for (nodes, signal) in effects.load_signals {
+            self.transport.multicast(&nodes, SignalLoad(signal));
         }
         self.start_fetches(effects.fetches);
         effects.added_sources.into_iter().for_each(|value| self.replication.add_sources(value));

@@ -2,9 +2,13 @@
 //!
 //! A worker whose steps wait *advertises* that to its peers, and retracts it when none is left. A worker
 //! with an idle slot asks an advertiser for steps. So workers that stay busy or idle send nothing.
+//!
+//! A queue may empty and fill every millisecond. So after a retraction, a peer is told again only once
+//! it *subscribes*, which it does when it is idle. A worker also remembers the request of each idle
+//! peer, and advertises only when it would grant that.
 
 use super::{Queue, QueueData};
-use crate::StepRequest;
+use crate::{LoadSignal, StepRequest};
 use hashfold_model::NodeIndex;
 use std::collections::{BTreeMap, BTreeSet};
 use std::{cmp::Reverse, time::Duration};
@@ -12,8 +16,8 @@ use std::{cmp::Reverse, time::Duration};
 /// A handover takes an advertisement, a request and its reply, and the result must come back.
 const ROUND_TRIPS_PER_HANDOVER: u32 = 2;
 const INITIAL_ROUND_TRIP: Duration = Duration::from_micros(300);
-/// An advertisement may be lost, or its receiver restarted.
-const ADVERTISEMENT_LIFETIME: Duration = Duration::from_secs(1);
+/// A signal may be lost, its receiver restarted, or a remembered request out of date.
+const ADVERTISEMENT_LIFETIME: Duration = Duration::from_secs(2);
 /// The holders of the waiting steps' inputs change as the queue advances.
 const MAX_ADVERTISEMENT_INTERVAL: Duration = Duration::from_millis(100);
 /// A request that is unanswered for this many round trips does not delay the next one.
@@ -44,6 +48,11 @@ pub(super) struct Balancer {
     quiet_until: BTreeMap<NodeIndex, Duration>,
     /// The nodes that believe it.
     informed_nodes: BTreeSet<NodeIndex>,
+    had_movable_steps: bool,
+    /// The request of each idle node, with the time at which it expires.
+    subscriptions: BTreeMap<NodeIndex, (StepRequest, Duration)>,
+    /// The nodes that wait for this one's subscription.
+    retracted_nodes: BTreeSet<NodeIndex>,
     next_advertisement: Duration,
     advertisements: BTreeMap<NodeIndex, Advertisement>,
     /// When the unanswered request times out.
@@ -63,6 +72,9 @@ impl Default for Balancer {
             round_trip: INITIAL_ROUND_TRIP,
             quiet_until: BTreeMap::new(),
             informed_nodes: BTreeSet::new(),
+            had_movable_steps: false,
+            subscriptions: BTreeMap::new(),
+            retracted_nodes: BTreeSet::new(),
             next_advertisement: Duration::ZERO,
             advertisements: BTreeMap::new(),
             request_deadline: None,
@@ -90,6 +102,8 @@ impl Balancer {
     /// A worker that runs out of steps before its next assignment would only take those of others.
     pub fn record_assignment(&mut self, now: Duration, has_more_steps: bool) {
         self.assignment_deadline = has_more_steps.then(|| now + ASSIGNMENT_TIMEOUT);
+        // It may have confirmed its run.
+        self.next_advertisement = now;
     }
 
     /// The time before which this worker asks for no steps, if that is after `now`.
@@ -99,11 +113,21 @@ impl Balancer {
 
     /// Notes that `node` asked for steps. It is told again after `pause`, or else keeps the advertisement
     /// in the reply.
-    pub fn record_request(&mut self, node: NodeIndex, now: Duration, pause: Option<Duration>) {
-        match pause {
-            Some(_) => self.informed_nodes.remove(&node),
-            None => self.informed_nodes.insert(node),
-        };
+    pub fn record_request(
+        &mut self,
+        (node, request): (NodeIndex, &StepRequest),
+        now: Duration,
+        pause: Option<Duration>,
+    ) {
+        if pause.is_some() {
+            self.informed_nodes.remove(&node);
+            // The node would ask for costly transfers too, once no other worker can help.
+            let request = StepRequest { accepts_any_transfer: true, ..request.clone() };
+            self.subscriptions.insert(node, (request, now + ADVERTISEMENT_LIFETIME));
+        } else {
+            self.informed_nodes.insert(node);
+            self.subscriptions.remove(&node);
+        }
         let time = now + pause.unwrap_or(Duration::MAX).min(ADVERTISEMENT_LIFETIME);
         self.quiet_until.insert(node, time);
         self.next_advertisement = self.next_advertisement.min(time);
@@ -117,14 +141,22 @@ impl<D: QueueData> Queue<D> {
         self.balancer.next_advertisement = self.shared.now;
     }
 
-    /// `wait` is `None` in a retraction.
-    pub fn handle_advertisement(&mut self, node: NodeIndex, wait: Option<Duration>) {
-        let (advertisements, now) = (&mut self.balancer.advertisements, self.shared.now);
-        match wait.map(|wait| Advertisement { may_need_no_transfer: true, start_time: now + wait })
-        {
-            Some(advertisement) => advertisements.insert(node, advertisement),
-            None => advertisements.remove(&node),
-        };
+    pub fn handle_load_signal(&mut self, node: NodeIndex, signal: LoadSignal) {
+        let (balancer, now) = (&mut self.balancer, self.shared.now);
+        match signal {
+            LoadSignal::Advertisement(wait) => {
+                let entry = Advertisement { may_need_no_transfer: true, start_time: now + wait };
+                balancer.advertisements.insert(node, entry);
+                balancer.retracted_nodes.remove(&node);
+            }
+            LoadSignal::Retraction { awaits_subscription } => {
+                balancer.advertisements.remove(&node);
+                balancer.retracted_nodes.extend(awaits_subscription.then_some(node));
+            }
+            LoadSignal::Subscription(request) => {
+                balancer.record_request((node, &request), now, Some(Duration::ZERO))
+            }
+        }
     }
 
     /// Load only adds to a round trip, so the estimate falls quickly and rises slowly.
@@ -161,10 +193,14 @@ impl<D: QueueData> Queue<D> {
     pub(super) fn balance_load(&mut self, free_slot_count: u32) {
         if self.shared.movable.is_empty() {
             self.retract_advertisements();
-        } else if self.shared.now >= self.balancer.next_advertisement {
-            self.advertise_steps(free_slot_count);
+        } else {
+            self.balancer.had_movable_steps = true;
+            if self.shared.now >= self.balancer.next_advertisement {
+                self.advertise_steps(free_slot_count);
+            }
         }
         if free_slot_count > self.shared.ready_count {
+            self.subscribe_to_peers(free_slot_count - self.shared.ready_count);
             self.request_steps(free_slot_count - self.shared.ready_count);
         }
     }
@@ -176,19 +212,42 @@ impl<D: QueueData> Queue<D> {
             let delay = self.get_advertised_wait(free_slot_count).saturating_sub(wait);
             balancer.next_advertisement.max(now + delay)
         });
-        let request =
-            balancer.find_request_time(now).filter(|_| !balancer.advertisements.is_empty());
+        let has_sources =
+            !balancer.advertisements.is_empty() || !balancer.retracted_nodes.is_empty();
+        let request = balancer.find_request_time(now).filter(|_| has_sources);
         advertisement.into_iter().chain(request).min()
     }
 
     /// Otherwise an idle worker would spend a round trip on each advertiser that has nothing left.
     fn retract_advertisements(&mut self) {
         let balancer = &mut self.balancer;
-        if !balancer.quiet_until.is_empty() {
-            balancer.quiet_until.clear();
-            balancer.next_advertisement = self.shared.now;
-            let nodes = Vec::from_iter(std::mem::take(&mut balancer.informed_nodes));
-            self.shared.effects.advertisement = (!nodes.is_empty()).then_some((nodes, None));
+        if !std::mem::take(&mut balancer.had_movable_steps) {
+            return;
+        }
+        // A refusal concerned the steps that are gone.
+        balancer.quiet_until.retain(|node, _| !balancer.subscriptions.contains_key(node));
+        balancer.next_advertisement = self.shared.now;
+        let informed_nodes = std::mem::take(&mut balancer.informed_nodes).into_iter();
+        let (peers, holders): (Vec<_>, Vec<_>) =
+            informed_nodes.partition(|node| balancer.peers.contains(node));
+        for (nodes, awaits_subscription) in [(peers, true), (holders, false)] {
+            if !nodes.is_empty() {
+                let signal = LoadSignal::Retraction { awaits_subscription };
+                self.shared.effects.load_signals.push((nodes, signal));
+            }
+        }
+    }
+
+    /// Waits until every advertiser has refused, since any of them may make this worker busy again.
+    fn subscribe_to_peers(&mut self, idle_slot_count: u32) {
+        let balancer = &mut self.balancer;
+        if !balancer.retracted_nodes.is_empty()
+            && balancer.advertisements.is_empty()
+            && balancer.find_request_time(self.shared.now).is_none()
+        {
+            let nodes = Vec::from_iter(std::mem::take(&mut balancer.retracted_nodes));
+            let signal = LoadSignal::Subscription(self.create_request(idle_slot_count, true));
+            self.shared.effects.load_signals.push((nodes, signal));
         }
     }
 
@@ -210,23 +269,36 @@ impl<D: QueueData> Queue<D> {
         let movable = self.shared.movable.iter();
         let sample = (movable.clone().take(SAMPLED_STEP_COUNT))
             .chain(movable.rev().take(SAMPLED_STEP_COUNT));
+        let mut sample = sample.filter(|turn| self.runs[&turn.ticket.run].is_confirmed).peekable();
+        let peers = if sample.peek().is_some() { &self.balancer.peers[..] } else { &[] };
         let holders = sample.flat_map(|turn| self.find_main_holders(turn.ticket));
-        let mut nodes: Vec<NodeIndex> = holders.chain(&self.balancer.peers).copied().collect();
-        let (balancer, local_node) = (&mut self.balancer, self.shared.options.local_node);
-        balancer.quiet_until.retain(|_, time| *time > now);
+        let mut nodes: Vec<NodeIndex> = holders.chain(peers).copied().collect();
+        self.balancer.quiet_until.retain(|_, time| *time > now);
+        self.balancer.subscriptions.retain(|_, (_, time)| *time > now);
         nodes.retain(|node| {
-            let is_due = *node != local_node && !balancer.quiet_until.contains_key(node);
-            if is_due {
-                balancer.quiet_until.insert(*node, now + ADVERTISEMENT_LIFETIME);
+            if *node == self.shared.options.local_node
+                || self.balancer.quiet_until.contains_key(node)
+            {
+                return false;
             }
-            is_due
+            let subscription = self.balancer.subscriptions.get(node);
+            let refusal_time = subscription.map_or(Duration::ZERO, |(request, _)| {
+                self.predict_refusal_time((*node, request), free_slot_count)
+            });
+            // The request arrives a round trip after the advertisement.
+            let pause = refusal_time.saturating_sub(self.balancer.round_trip).min(wait);
+            let quiet_time = if pause.is_zero() { ADVERTISEMENT_LIFETIME } else { pause };
+            self.balancer.quiet_until.insert(*node, now + quiet_time);
+            pause.is_zero()
         });
+        let balancer = &mut self.balancer;
         let times = balancer.quiet_until.values().copied();
         let next_time = times.fold(now + MAX_ADVERTISEMENT_INTERVAL, Ord::min);
         balancer.next_advertisement = next_time.max(now + balancer.round_trip);
         if !nodes.is_empty() {
             balancer.informed_nodes.extend(&nodes);
-            self.shared.effects.advertisement = Some((nodes, Some(wait)));
+            nodes.iter().for_each(|node| _ = balancer.subscriptions.remove(node));
+            self.shared.effects.load_signals.push((nodes, LoadSignal::Advertisement(wait)));
         }
     }
 
@@ -263,15 +335,20 @@ impl<D: QueueData> Queue<D> {
         // Costly transfers wait until no other worker can help without one.
         let accepts_any_transfer =
             !advertisement.may_need_no_transfer || balancer.advertisements.is_empty();
+        let request = self.create_request(idle_slot_count, accepts_any_transfer);
+        self.shared.effects.step_request = Some((node, request));
+    }
+
+    fn create_request(&self, idle_slot_count: u32, accepts_any_transfer: bool) -> StepRequest {
+        let (balancer, now) = (&self.balancer, self.shared.now);
         let rate = self.shared.fetcher.estimate_bytes_per_second(balancer.round_trip);
-        let request = StepRequest {
+        StepRequest {
             idle_slot_count,
-            max_step_count: balancer.batch_step_count,
+            max_step_count: balancer.batch_step_count.max(idle_slot_count),
             bytes_per_second: rate,
             accepts_any_transfer,
             is_slow: balancer.is_slow(now),
             shared_inputs: self.shared.fetcher.list_shared_inputs(),
-        };
-        self.shared.effects.step_request = Some((node, request));
+        }
     }
 }

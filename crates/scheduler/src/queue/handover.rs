@@ -53,7 +53,12 @@ struct Receiver<'a> {
     description_bytes: u64,
 }
 
-impl Receiver<'_> {
+impl<'a> Receiver<'a> {
+    fn new(node: NodeIndex, request: &'a StepRequest) -> Self {
+        let (inputs, shortfall) = (Set::default(), MAX_REFUSAL_PAUSE);
+        Self { node, request, inputs, shortfall, description_bytes: 0 }
+    }
+
     fn add_step<D: QueueData>(&mut self, queued: &QueuedStep<D>) {
         self.inputs.extend(queued.iterate_readable_inputs());
         self.description_bytes +=
@@ -142,8 +147,7 @@ impl<D: QueueData> Queue<D> {
         request: &StepRequest,
         free_slot_count: u32,
     ) -> (Option<Departure<D>>, Option<Duration>) {
-        let (inputs, shortfall) = (Set::default(), MAX_REFUSAL_PAUSE);
-        let mut receiver = Receiver { node, request, inputs, shortfall, description_bytes: 0 };
+        let mut receiver = Receiver::new(node, request);
         // Steps whose inputs the receiver holds come first.
         let chosen = [false, true]
             .into_iter()
@@ -159,8 +163,19 @@ impl<D: QueueData> Queue<D> {
         // The next request arrives a round trip after the advertisement.
         let shortfall = receiver.shortfall.saturating_sub(self.balancer.round_trip());
         let pause = wait.is_none().then(|| shortfall.min(last_wait.unwrap_or_default()));
-        self.balancer.record_request(node, self.shared.now, pause);
+        self.balancer.record_request((node, request), self.shared.now, pause);
         (departure, wait)
+    }
+
+    /// How long `request` of `node` would still be refused, up to `MAX_REFUSAL_PAUSE`.
+    pub(super) fn predict_refusal_time(
+        &self,
+        (node, request): (NodeIndex, &StepRequest),
+        free_slot_count: u32,
+    ) -> Duration {
+        let mut receiver = Receiver::new(node, request);
+        self.choose_steps(&mut receiver, free_slot_count, true);
+        receiver.shortfall
     }
 
     /// How long the movable step at `index` will wait for a slot, for its inputs or for a slow execution.

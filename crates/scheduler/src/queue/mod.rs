@@ -17,8 +17,8 @@ mod tests;
 mod values;
 
 use crate::{
-    Assignment, Binding, ExecutionMode, KnownValue, Route, RunContext, RunId, ShippedOperation,
-    StepReport, StepRequest, ValueId, WorkerStatus,
+    Assignment, Binding, ExecutionMode, KnownValue, LoadSignal, Route, RunContext, RunId,
+    ShippedOperation, StepReport, StepRequest, ValueId, WorkerStatus,
 };
 use balancing::Balancer;
 use fairness::{Account, FairQueue};
@@ -121,8 +121,8 @@ pub struct Effects<D: QueueData> {
     pub losses: Vec<(Task<D>, Hash)>,
     /// Send each to its coordinator, then call `acknowledge_reports`.
     pub reports: Vec<(RunId, StepReport)>,
-    /// The workers to tell that steps wait here, and for how long, or that none does.
-    pub advertisement: Option<(Vec<NodeIndex>, Option<Duration>)>,
+    /// Each with the workers to send it to.
+    pub load_signals: Vec<(Vec<NodeIndex>, LoadSignal)>,
     /// Answer it with `handle_request_reply`.
     pub step_request: Option<(NodeIndex, StepRequest)>,
     /// The holds of dead values. Dropping them may be slow, so it is left to the driver.
@@ -138,7 +138,7 @@ impl<D: QueueData> Default for Effects<D> {
             lookups: Vec::new(),
             losses: Vec::new(),
             reports: Vec::new(),
-            advertisement: None,
+            load_signals: Vec::new(),
             step_request: None,
             released_holds: Vec::new(),
         }
@@ -153,7 +153,7 @@ impl<D: QueueData> Effects<D> {
             && self.lookups.is_empty()
             && self.losses.is_empty()
             && self.reports.is_empty()
-            && self.advertisement.is_none()
+            && self.load_signals.is_empty()
             && self.step_request.is_none()
             && self.released_holds.is_empty()
     }

@@ -143,8 +143,8 @@ impl Worker {
 
     /// Passes the messages of one handover from `self` to `receiver`. Returns the moved steps.
     fn offer_steps(&mut self, receiver: &mut Self, time_ms: u64) -> Vec<StepIndex> {
-        let Some((_, wait)) = self.poll_at(time_ms).advertisement else { return Vec::new() };
-        receiver.queue.handle_advertisement(0, wait);
+        let Some((_, signal)) = self.poll_at(time_ms).load_signals.pop() else { return Vec::new() };
+        receiver.queue.handle_load_signal(0, signal);
         let (_, request) = receiver.poll_at(time_ms).step_request.expect("the receiver is idle");
         let (departure, wait) = self.queue.handle_step_request(1, &request, self.free_slot_count);
         receiver.queue.handle_request_reply(
@@ -276,6 +276,44 @@ fn a_step_moves_only_once_it_has_waited_as_long_as_its_transfer_would_take() {
 }
 
 #[test]
+fn idle_peer_is_not_offered_steps_that_it_would_be_refused() {
+    let (mut busy, mut idle) = (Worker::new(0), Worker::new(1));
+    let input = create_value(ValueId::Object(1), 40 * MEGABYTE, &[0]);
+    busy.take_assignment(create_assignment(&[&[], &[Edge::Object(1)]], vec![input]));
+    busy.start_step();
+    assert!(busy.offer_steps(&mut idle, 2).is_empty());
+    assert!((3..170).all(|time_ms| busy.poll_at(time_ms).load_signals.is_empty()));
+}
+
+#[test]
+fn queue_that_empties_repeatedly_signals_a_peer_again_only_after_its_subscription() {
+    // Steps 2n and 2n + 1 become ready together.
+    let edges = Vec::from_iter((2..40).map(|step| [Edge::Strict(step / 2 * 2 - 1)]));
+    let inputs = Vec::from_iter([&[][..]; 2].into_iter().chain(edges.iter().map(|e| &e[..])));
+    let (mut worker, mut peer) = (Worker::new(0), Worker::new(1));
+    worker.take_assignment(create_assignment(&inputs, vec![]));
+    let run_steps = |worker: &mut Worker, steps: std::ops::Range<u64>| {
+        let mut signals = Vec::new();
+        for index in steps {
+            let step = worker.start_step().unwrap();
+            signals.extend(worker.poll_at(5 * (index + 1)).load_signals);
+            worker.finish_step(step);
+        }
+        signals
+    };
+    let signals = run_steps(&mut worker, 0..20);
+    assert!(matches!(signals[..], [_, (_, LoadSignal::Retraction { .. })]), "{signals:?}");
+    signals.into_iter().for_each(|(_, signal)| peer.queue.handle_load_signal(0, signal));
+    peer.free_slot_count = 0;
+    assert!(peer.poll_effects().is_empty());
+
+    peer.free_slot_count = 1;
+    let (_, subscription) = peer.poll_effects().load_signals.pop().unwrap();
+    worker.queue.handle_load_signal(1, subscription);
+    assert_eq!(run_steps(&mut worker, 20..40).len(), 2);
+}
+
+#[test]
 fn lookups_become_rare_while_they_miss_and_precede_execution_after_a_hit() {
     let (mut worker, mut assignment) =
         (Worker::new(0), create_assignment(&[&[][..]; 1002], vec![]));
@@ -380,10 +418,10 @@ fn advertisement_is_retracted_when_the_last_waiting_step_starts() {
     let (mut busy, mut idle) = (Worker::new(0), Worker::new(1));
     busy.take_assignment(create_assignment(&[&[], &[]], Vec::new()));
     let first = busy.start_step().unwrap();
-    idle.queue.handle_advertisement(0, busy.poll_at(10).advertisement.unwrap().1);
+    idle.queue.handle_load_signal(0, busy.poll_at(10).load_signals.remove(0).1);
     busy.finish_step(first);
     busy.start_step();
-    idle.queue.handle_advertisement(0, busy.poll_at(11).advertisement.unwrap().1);
+    idle.queue.handle_load_signal(0, busy.poll_at(11).load_signals.remove(0).1);
     assert!(idle.poll_at(12).step_request.is_none());
 }
 
@@ -392,7 +430,7 @@ fn worker_asks_for_no_steps_while_its_assignments_arrive() {
     let (mut worker, mut first) = (Worker::new(1), create_assignment(&[], Vec::new()));
     first.has_more_steps = Some(true);
     worker.take_assignment(first);
-    worker.queue.handle_advertisement(0, Some(Duration::from_secs(1)));
+    worker.queue.handle_load_signal(0, LoadSignal::Advertisement(Duration::from_secs(1)));
     assert!(worker.poll_at(100).step_request.is_none());
     assert!(worker.take_assignment(create_assignment(&[], Vec::new())).step_request.is_some());
 }
