@@ -164,8 +164,14 @@ fn register_storage_metrics(registry: &mut Registry, node: &Node) {
     register_gauges(
         registry,
         &[
-            ("durable_objects", "Replicas on this node", usage.durable_count),
-            ("durable_bytes", "The size of the replicas", usage.durable_bytes),
+            ("durable_objects", "Replicas and shards on this node", usage.durable_count),
+            ("shards", "Shards on this node", usage.shard_count),
+            (
+                "unconverted_objects",
+                "Blobs that await another layout",
+                health.unconverted_object_count,
+            ),
+            ("durable_bytes", "The size of the replicas and shards", usage.durable_bytes),
             ("fragment_bytes", "The size of pack fragments", node.archive().get_fragment_bytes()),
             ("memory_cache_bytes", "Objects cached in memory", usage.memory_cache_bytes),
             ("disk_cache_bytes", "Objects cached on disk", usage.disk_cache_bytes),

@@ -108,7 +108,9 @@ pub struct ShardId {
 pub struct StoragePolicy {
     /// For the large blobs that clients send or import.
     pub uploads: Layout,
-    /// For all other large blobs.
+    /// For all other large blobs. Stripes would save 56% of their space, but the default is replicas:
+    /// fewer of those are lost with many nodes. Choose stripes if results fill the disks
+    /// (`journal/stripes.md`).
     pub results: Layout,
     /// Blobs that are stored already are converted to those layouts too. It is off by default, because
     /// it rewrites all large blobs and changes what they survive (`journal/stripes.md`).
@@ -122,7 +124,7 @@ pub struct StoragePolicy {
 impl Default for StoragePolicy {
     fn default() -> Self {
         Self {
-            uploads: Layout::Replicas,
+            uploads: Layout::Stripes,
             results: Layout::Replicas,
             converts_existing: false,
             min_striped_bytes: StripeCode::DEFAULT.get_row_bytes(),

@@ -47,9 +47,6 @@ use records::RecordTable;
 use state::State;
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use tokio::sync::broadcast;
-
-const UPLOAD_EVENT_CAPACITY: usize = 1024;
 
 /// One node's access to the cluster's records and objects. Every method is cancel-safe, and
 /// methods that take a list return one result for each item, in the same order.
@@ -97,7 +94,6 @@ impl Replication {
             incoming_uploads: Default::default(),
             accounts: Default::default(),
             collector: Default::default(),
-            upload_events: broadcast::Sender::new(UPLOAD_EVENT_CAPACITY),
             transfers: Default::default(),
             repair: Default::default(),
             stripes: Default::default(),
@@ -268,11 +264,6 @@ impl Replication {
         self.begin_foreground_work()
             .store_stream(grant, position, expected.into(), Box::pin(body))
             .await
-    }
-
-    /// Yields the uploads that this node has acknowledged. A slow receiver misses some.
-    pub fn subscribe_uploads(&self) -> broadcast::Receiver<Arc<Vec<Location>>> {
-        self.state.upload_events.subscribe()
     }
 
     /// Confirms each result, with everything that it reaches, on three voters, and records

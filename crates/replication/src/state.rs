@@ -9,13 +9,12 @@ use crate::stripes::StripeState;
 use crate::transfer::TransferState;
 use crate::write_gate::WriteGate;
 use crate::{FaultReporter, ReplicationOptions};
-use hashfold_model::{ClusterView, Hash, Location, MemberRole, NodeIndex, Set};
+use hashfold_model::{ClusterView, Hash, MemberRole, NodeIndex, Set};
 use hashfold_store::ObjectStore;
 use hashfold_transport::{Lane, Rpc, Tasks, Transport, watch};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::{future::Future, sync::Arc, time::Duration};
-use tokio::sync::broadcast;
 
 /// A larger request or reply takes the bulk lane.
 const MAX_SMALL_MESSAGE_BYTES: u64 = 192 << 10;
@@ -41,7 +40,6 @@ pub struct State {
     pub incoming_uploads: IncomingUploads,
     pub accounts: Accounts,
     pub collector: Collector,
-    pub upload_events: broadcast::Sender<Arc<Vec<Location>>>,
     pub transfers: TransferState,
     pub repair: RepairState,
     pub stripes: StripeState,

@@ -8,11 +8,19 @@ use hashfold_model::{Hash, Kind, Location, NodeList, Set, TenantId};
 use std::sync::Arc;
 
 /// The recorded holders that are up or, if there are none, those that are down. The only holder of a
-/// striped blob is its home.
-fn create_location(router: &Router, hash: Hash, record: &ObjectRecord) -> Location {
+/// striped blob is its home or, if that is among `slow_nodes`, the next node, which reads the shards.
+fn create_location(
+    router: &Router,
+    slow_nodes: &NodeList,
+    hash: Hash,
+    record: &ObjectRecord,
+) -> Location {
     let view = router.view();
     if let Some(StripeLocation { stripe, holders }) = record.locate_stripe(hash) {
-        let home = view.select_home(stripe.position).unwrap_or(holders[0]);
+        let homes = view.select_nodes(stripe.position, 1, |member| {
+            member.can_hold_replicas() && !slow_nodes.contains(&member.index)
+        });
+        let home = *homes.first().unwrap_or(&holders[0]);
         return Location { handle: stripe.handle, holders: NodeList::from_slice(&[home]) };
     }
     let mut holders: NodeList =
@@ -30,12 +38,12 @@ impl State {
         hashes: &[Hash],
     ) -> Vec<Result<Location, LocateError>> {
         let records = self.find_object_records(tenant, hashes, GrantState::HeldForRoot).await;
-        let router = self.create_router();
+        let (router, slow_nodes) = (self.create_router(), self.list_slow_nodes());
         let view = router.view();
         let mut usual_holders = SegmentCache::new(view, |position| view.select_holders(position));
         let locate_object = |(hash, record): (&Hash, Result<ObjectRecord, LocateError>)| {
             let record = record?;
-            let mut location = create_location(&router, *hash, &record);
+            let mut location = create_location(&router, &slow_nodes, *hash, &record);
             // Uploads balance the first holders, and the planner prefers them.
             let first = usual_holders.get(record.placement.position).first();
             if let Some(index) = location.holders.iter().position(|node| Some(node) == first) {
@@ -81,13 +89,13 @@ impl State {
         if minimum_state != GrantState::Input && self.write_back(hashes, &records).await.is_err() {
             return Set::default();
         }
-        let router = self.create_router();
+        let (router, slow_nodes) = (self.create_router(), self.list_slow_nodes());
         let epoch = self.get_closed_epoch(tenant);
         let (mut stored_hashes, mut unconfirmed, mut renewed) =
             (Set::default(), Vec::new(), Vec::new());
         for (hash, record) in hashes.iter().zip(records) {
             let Ok(record) = record else { continue };
-            let location = create_location(&router, *hash, &record);
+            let location = create_location(&router, &slow_nodes, *hash, &record);
             // Uploading again also restores an object whose holders are all down.
             if !location.holders.iter().any(|node| router.view().is_up(*node)) {
                 continue;

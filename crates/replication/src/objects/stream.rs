@@ -213,10 +213,7 @@ impl State {
         check_hash(expected_hash, handle)?;
         let holders = replies.iter().map(|(node, _)| *node).collect();
         let offers = Arc::new([Offer::from_new_copies(handle, position, holders)]);
-        let locations = self.store_offers(grant, offers, &Map::default()).await?;
-        // An error means that nothing subscribes.
-        _ = self.upload_events.send(Arc::new(locations));
-        Ok(handle)
+        self.store_offers(grant, offers, &Map::default()).await.map(|()| handle)
     }
 
     /// The first nodes in the order of `position` that have space for `size_bytes`. The body is read

@@ -62,10 +62,7 @@ impl State {
         let objects = Box::pin(self.stripe_objects(grant, objects)).await?;
         let offers =
             objects.into_iter().map(|(object, position)| Offer::from_memory(object, position));
-        let locations = self.store_offers(grant, offers.collect(), &trees).await?;
-        // An error means that nothing subscribes.
-        _ = self.upload_events.send(Arc::new(locations));
-        Ok(())
+        self.store_offers(grant, offers.collect(), &trees).await
     }
 
     /// Requires each entry to be in the same upload or granted, with the same kind and size.
@@ -110,7 +107,7 @@ impl State {
         grant: &Grant,
         offers: Arc<[Offer]>,
         trees: &Map<Hash, Tree>,
-    ) -> Result<Vec<Location>, StoreError> {
+    ) -> Result<(), StoreError> {
         let confirmed_at = Instant::now();
         let acknowledgements = self.replicate_objects(offers.clone()).await;
         let locations = offers.iter().enumerate().map(|(index, offer)| {
@@ -129,6 +126,6 @@ impl State {
             })
             .await?;
         }
-        Ok(locations)
+        Ok(())
     }
 }

@@ -225,7 +225,7 @@ impl State {
         let change_count = repair.changes.lock().get_count();
         let missing_object_count = repair.missing_objects.lock().len() as u64;
         // In this order, since each of these ends only after it has filled the next.
-        let is_check_due = self.stripes.is_full_check_due.load(SeqCst);
+        let is_check_due = self.stripes.restarted_nodes.lock().values().any(|is_due| *is_due);
         let (health, stripes) = (*repair.health.lock(), self.stripes.queue.lock());
         let has_requests =
             has_requests || is_check_due || stripes.count_blobs(StripeStatus::Unchecked) > 0;
@@ -287,6 +287,7 @@ async fn handle_repair_request(
     request: RequestRepair,
 ) -> Option<()> {
     let cause = if request.has_lost_data { Cause::DataLoss } else { Cause::Return };
+    state.stripes.restarted_nodes.lock().entry(sender).or_default();
     state.schedule_repair(sender, cause);
     Some(())
 }
@@ -356,9 +357,7 @@ async fn run_pass(state: &Arc<State>, plan: &RepairPlan) -> bool {
         failed_ranges = records::repair_records(state, &router, plan).await;
         failed_ranges = failed_ranges.union(&objects::repair_objects(state, router, plan).await);
     }
-    if plan.contains(state.local_index) && state.store.get_usage().shard_count > 0 {
-        state.stripes.is_full_check_due.store(true, SeqCst);
-    }
+    state.schedule_shard_checks(|node| plan.contains(node));
     let has_checked_records =
         !plan.has_due_changes() || missing::find_missing_objects(state, plan).await;
     state.repair.changes.lock().record_pass(plan, &failed_ranges, has_checked_records);

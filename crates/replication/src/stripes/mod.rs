@@ -23,11 +23,11 @@ pub use survey::StripeSurvey;
 
 use crate::objects::ObjectRecord;
 use crate::state::State;
-use hashfold_model::{Handle, Hash, Kind, Layout, Member, NodeList, Set, ShardId};
+use hashfold_model::{Handle, Hash, Kind, Layout, Member, NodeIndex, NodeList, Set, ShardId};
 use hashfold_model::{StoragePolicy, Stripe, StripeCode};
 use parking_lot::Mutex;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::AtomicU64;
+use std::{collections::BTreeMap, sync::Arc};
 use tokio::sync::Semaphore;
 
 /// These bound a node's memory for cells, at 16 MiB a row.
@@ -48,7 +48,9 @@ pub struct StripeState {
     marked_shards: Mutex<Set<ShardId>>,
     /// The blobs of the shards that have arrived since the last check of new shards.
     new_hashes: Mutex<Vec<Hash>>,
-    pub is_full_check_due: AtomicBool,
+    /// The nodes that may have lost shards without a change of the view, since they have restarted.
+    /// Each is true once the local shards of their stripes are due for a check.
+    pub restarted_nodes: Mutex<BTreeMap<NodeIndex, bool>>,
     /// The last view in which the misplaced local shards were queued.
     pub scanned_view_version: AtomicU64,
     sending_permits: Arc<Semaphore>,
@@ -61,7 +63,7 @@ impl Default for StripeState {
             queue: Mutex::default(),
             marked_shards: Mutex::default(),
             new_hashes: Mutex::default(),
-            is_full_check_due: AtomicBool::new(false),
+            restarted_nodes: Mutex::default(),
             scanned_view_version: AtomicU64::new(0),
             sending_permits: Arc::new(Semaphore::new(MAX_SENT_ROW_COUNT)),
             reading_permits: Semaphore::new(MAX_READ_ROW_COUNT),

@@ -36,6 +36,11 @@ impl ShardSender {
         self.targets.lock().len()
     }
 
+    /// A node with a hung disk keeps its calls open, and each holds up a row.
+    async fn wait_until_down(&self, node: NodeIndex) {
+        _ = self.state.view.clone().wait_for(|view| !view.is_up(node)).await;
+    }
+
     async fn call_targets<F: Future<Output = Option<()>>>(
         &self,
         call: impl Fn(u8, NodeIndex) -> F,
@@ -44,7 +49,12 @@ impl ShardSender {
         for (index, node) in targets {
             let call = call(index, node);
             calls.push(async move {
-                if call.await.is_none() {
+                let reply = tokio::select! {
+                    biased;
+                    reply = call => reply,
+                    () = self.wait_until_down(node) => None,
+                };
+                if reply.is_none() {
                     self.targets.lock().retain(|(other, _)| *other != index);
                 }
             });

@@ -6,7 +6,9 @@ use super::StripeStatus;
 use crate::objects::ObjectRecord;
 use crate::repair::{Pacer, ReplicaScanner};
 use crate::state::State;
-use hashfold_model::{ClusterView, Hash, Kind, Layout, Map, Member, StoragePolicy, Stripe};
+use hashfold_model::{
+    ClusterView, Hash, Kind, Layout, Map, Member, NodeIndex, StoragePolicy, Stripe,
+};
 use hashfold_store::Shard;
 use std::sync::atomic::Ordering::SeqCst;
 use std::{mem::take, sync::Arc, time::Duration};
@@ -37,6 +39,15 @@ impl State {
             next_hash = last_hash.get_successor();
             Some(page)
         })
+    }
+
+    /// Checks the stripes of this node, and of the restarted ones, whose repair `is_due`.
+    pub fn schedule_shard_checks(&self, is_due: impl Fn(NodeIndex) -> bool) {
+        let mut nodes = self.stripes.restarted_nodes.lock();
+        if !self.store.list_shards(Hash::default(), 1).is_empty() {
+            nodes.entry(self.local_index).or_default();
+            nodes.iter_mut().for_each(|(node, is_check_due)| *is_check_due |= is_due(*node));
+        }
     }
 
     /// Whether a shard of `stripe` belongs on this node, as far as `view` shows.
@@ -87,15 +98,24 @@ pub async fn watch_placement(state: Arc<State>) {
             state.stripes.queue.lock().request_check(hash);
         }
         let (view, policy) = (views.borrow_and_update().clone(), state.get_storage_policy());
-        let is_full_check = state.stripes.is_full_check_due.load(SeqCst);
-        if is_full_check || state.stripes.scanned_view_version.load(SeqCst) != view.version() {
+        let mut due_nodes = state.stripes.restarted_nodes.lock().clone();
+        due_nodes.retain(|_, is_due| *is_due);
+        let is_full_check = due_nodes.contains_key(&state.local_index);
+        if !due_nodes.is_empty()
+            || state.stripes.scanned_view_version.load(SeqCst) != view.version()
+        {
             let mut segments = Map::default();
-            let is_misplaced = |stripe: &Stripe| {
-                let segment = segments.entry((view.find_segment(stripe.position), stripe.code));
-                is_full_check || !*segment.or_insert_with(|| state.is_shard_holder(&view, stripe))
+            let is_doubtful = |stripe @ &Stripe { position, code, .. }: &Stripe| {
+                *segments.entry((view.find_segment(position), code)).or_insert_with(|| {
+                    let holders =
+                        view.select_shard_holders(position, code, Member::can_hold_replicas);
+                    is_full_check
+                        || holders.iter().flatten().any(|node| due_nodes.contains_key(node))
+                        || !state.is_shard_holder(&view, stripe)
+                })
             };
-            state.queue_shards(StripeStatus::Unchecked, is_misplaced).await;
-            state.stripes.is_full_check_due.fetch_and(!is_full_check, SeqCst);
+            state.queue_shards(StripeStatus::Unchecked, is_doubtful).await;
+            state.stripes.restarted_nodes.lock().retain(|node, _| !due_nodes.contains_key(node));
             state.stripes.scanned_view_version.store(view.version(), SeqCst);
         }
         let can_stripe = view.can_hold_stripe(policy.code, Member::can_hold_replicas);

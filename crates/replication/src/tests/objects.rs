@@ -17,9 +17,7 @@ fn create_body(blob: &Object) -> impl Stream<Item = io::Result<Bytes>> + use<> {
 async fn an_upload_is_durable_and_visible_only_to_its_tenant() {
     let mut cluster = TestCluster::start(6);
     let objects = create_placed_blobs(0..300);
-    let mut uploads = cluster.get_replication(0).subscribe_uploads();
     cluster.get_replication(0).store_placed_objects(TENANT, objects.clone()).await.unwrap();
-    assert_eq!(uploads.try_recv().unwrap().len(), 300);
     (0..6).for_each(|index| cluster.restart_node(index));
     assert!(objects.iter().all(|object| cluster.is_object_placed(object)));
 

@@ -3,6 +3,7 @@
 use super::{Download, TransferMeter};
 use crate::state::State;
 use crate::stripes::StripeLocation;
+use hashfold_model::Object;
 use hashfold_store::is_large_blob;
 use std::sync::Arc;
 
@@ -24,6 +25,14 @@ impl State {
         }
         let receiving = async {
             let reader = self.open_stripe(location).await?;
+            if !is_large_blob(&download.handle) {
+                // Like any small object, it stays in memory, so that a full disk does not matter.
+                let blob =
+                    Object::from_blob(self.read_striped_chunk(&reader, 0, meter).await?.to_vec());
+                (blob.handle() == download.handle).then_some(())?;
+                self.run_blocking(move |state| state.store.insert_cached(blob)).await;
+                return Some(());
+            }
             let writer = self.open_writer(&download, &reader.chunk_hashes).await?;
             self.receive_stripe(&reader, &writer, meter).await
         };
