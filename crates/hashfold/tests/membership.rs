@@ -3,6 +3,8 @@
 mod common;
 #[path = "membership/restores.rs"]
 mod restores;
+#[path = "membership/stripes.rs"]
+mod stripes;
 
 use common::{Cluster, generate_bytes, get_count, get_text, hash_blob, send_request, wait_until};
 use hashfold_client::ClusterDirectory;
