@@ -93,8 +93,12 @@ def measure_audit(cluster: Cluster, blob_bytes: int, total_bytes: int) -> Record
             *["--salt", name, "--steps", STEPS_PER_INPUT * total_bytes // blob_bytes],
             *["--input-size", int(blob_bytes / MEAN_INPUT_FACTOR), "--max-size-factor", 4],
         ]
-        output = subprocess.check_output(list(map(str, command)), env=cluster.environment)
-        upload, run = map(json.loads, output.splitlines())
+        result = subprocess.run(
+            list(map(str, command)), env=cluster.environment, capture_output=True, text=True
+        )
+        if result.returncode != 0:
+            raise SystemExit(f"{command} exited with status {result.returncode}: {result.stderr}")
+        upload, run = map(json.loads, result.stdout.splitlines())
         moved_share = run["transferred_bytes"] / upload["input_bytes"]
         results[name] = [round(run["makespan_seconds"], 2), round(moved_share, 2)]
 

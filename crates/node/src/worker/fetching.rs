@@ -42,8 +42,9 @@ impl Worker {
             self.fetch_and_hold(locations, &run.meter).await
         };
         for (fetch, hold) in fetches.iter().zip(&results) {
-            // Its holders keep what is worth caching.
-            if let (Ok(hold), false) = (hold, fetch.is_module || fetch.is_shared) {
+            // Its holders keep what is worth caching. The only holder of a striped blob has to fetch it.
+            let is_home = fetch.location.holders[..] == [self.index];
+            if let (Ok(hold), false) = (hold, fetch.is_module || fetch.is_shared || is_home) {
                 hold.allow_discarding();
             }
         }

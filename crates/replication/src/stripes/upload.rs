@@ -21,7 +21,7 @@ use hashfold_store::{BlobWriter, ChunkHashes, Retention};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, sync::Arc};
 
-const ROWS_IN_FLIGHT: usize = 3;
+const ROWS_IN_FLIGHT: usize = 2;
 
 /// What the rows of one upload share.
 struct StripeUpload {
