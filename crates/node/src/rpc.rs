@@ -307,4 +307,6 @@ pub struct Speed {
     /// The time of a disk read beyond what the disk's load explains.
     pub read_delay: Duration,
     pub sync_delay: Duration,
+    /// The rate of each source of the node's reads, if it has made any.
+    pub read_bytes_per_second: Option<u64>,
 }

@@ -25,6 +25,8 @@ pub trait SpeedMonitor: std::fmt::Debug + Send + Sync {
     fn list_slow_nodes(&self) -> NodeList;
     /// Reports a change of this node's own link.
     fn set_link_slow(&self, is_slow: bool);
+    /// Has the node compare itself with its peers. Frequent calls cost no further measurement.
+    fn request_check(&self);
 }
 
 /// What all writes of this node have observed.

@@ -21,6 +21,8 @@ use tokio::time::{Instant, sleep, timeout};
 /// How many times slower than its peers a resource is when it becomes an outlier, and while it stays one.
 const CPU_FACTORS: [u32; 2] = [3, 2];
 const DISK_FACTORS: [u32; 2] = [8, 4];
+/// A node whose reads are this many times slower than its peers' probes its link.
+const READ_RATE_FACTOR: u64 = 8;
 const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 const RECOVERY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// A measurement takes about 15 ms of one core.
@@ -54,11 +56,6 @@ impl SpeedSensors {
             fuel_rates: Mutex::default(),
         }
     }
-
-    /// Has the node compare itself with its peers. Frequent calls cost no further measurement.
-    pub fn request_check(&self) {
-        self.check_signal.notify_one();
-    }
 }
 
 impl std::fmt::Debug for SpeedSensors {
@@ -75,6 +72,10 @@ impl SpeedMonitor for SpeedSensors {
     fn set_link_slow(&self, is_slow: bool) {
         self.is_link_slow.store(is_slow, Relaxed);
         self.request_check();
+    }
+
+    fn request_check(&self) {
+        self.check_signal.notify_one();
     }
 }
 
@@ -98,7 +99,9 @@ fn find_outliers(
 /// Of two middle values, it takes the slower one.
 fn compute_median(mut speeds: Vec<Speed>) -> Speed {
     let index = speeds.len() / 2;
+    speeds.sort_unstable_by_key(|speed| std::cmp::Reverse(speed.read_bytes_per_second));
     Speed {
+        read_bytes_per_second: speeds[index].read_bytes_per_second,
         fuel_per_second: speeds
             .select_nth_unstable_by_key(index, |s| !s.fuel_per_second)
             .1
@@ -110,7 +113,7 @@ fn compute_median(mut speeds: Vec<Speed>) -> Speed {
 
 impl Services {
     pub(crate) async fn monitor_speed(self) {
-        let mut reference = None;
+        let (mut reference, mut examined_rate) = (None, None);
         loop {
             sleep(MIN_CHECK_INTERVAL).await;
             let signal = self.speed.check_signal.notified();
@@ -126,6 +129,13 @@ impl Services {
                 _ => self.compare_with_peers(&mut reference, &logged).await,
             };
             resources.extend(link);
+            if let Some((Some(Speed { read_bytes_per_second: Some(peer_rate), .. }), _)) = reference
+                && let Some(own_rate) = self.replication.get_read_bytes_per_second()
+                && own_rate <= peer_rate / READ_RATE_FACTOR
+                && examined_rate.replace(own_rate) != Some(own_rate)
+            {
+                self.replication.start_link_examination(peer_rate);
+            }
             if resources != logged {
                 match resources.is_empty() {
                     true => tracing::info!("this node is no longer slower than its peers"),
@@ -160,6 +170,7 @@ impl Services {
             },
             read_delay: self.speed.disk.get_read_delays().compute_median(),
             sync_delay: self.speed.disk.get_sync_delays().compute_median(),
+            read_bytes_per_second: self.replication.get_read_bytes_per_second(),
         };
         let compare = |speed: Option<Speed>| {
             speed.map(|speed| find_outliers(own, speed, logged)).unwrap_or_default()
@@ -208,6 +219,7 @@ impl Services {
             fuel_per_second,
             read_delay: summarize(self.speed.disk.get_read_delays()),
             sync_delay: summarize(self.speed.disk.get_sync_delays()),
+            read_bytes_per_second: self.replication.get_read_bytes_per_second(),
         }
     }
 
@@ -232,7 +244,12 @@ mod tests {
 
     fn create_speed(fuel_per_second: u64, delay_ms: u64) -> Speed {
         let sync_delay = Duration::from_millis(delay_ms);
-        Speed { fuel_per_second, read_delay: Duration::ZERO, sync_delay }
+        Speed {
+            fuel_per_second,
+            read_delay: Duration::ZERO,
+            sync_delay,
+            read_bytes_per_second: None,
+        }
     }
 
     #[test]

@@ -44,6 +44,7 @@ use crate::services::{Hold, Release, Services};
 pub(crate) use compilation::compute_compile_timeout;
 use execution::Continuation;
 use hashfold_model::{JobId, Map};
+use hashfold_replication::SpeedMonitor;
 use hashfold_scheduler::{self as scheduler, Queue, QueueData, QueueOptions};
 use parking_lot::{Condvar, Mutex};
 use recording::CompletedStep;

@@ -1,7 +1,7 @@
 //! One node of eight has a slow CPU, disk or link. Times are virtual, and so repeatable.
 
 use crate::harness::*;
-use hashfold_model::{NodeIndex, SlowResource};
+use hashfold_model::{Location, NodeIndex, Object, SlowResource};
 use hashfold_node::SimulatedProcessor;
 use serde_json::Value;
 use std::{sync::Arc, time::Duration};
@@ -118,6 +118,20 @@ async fn values_behind_a_slow_link_are_recomputed_at_no_charge() {
     assert_eq!(list_outliers(&cluster), [(SLOW_NODE, SlowResource::Link)]);
     cluster.network.heal();
     wait_for_outliers(&cluster, &[]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn reader_finds_its_own_link_slow_although_no_node_reads_from_it() {
+    let cluster = start_cluster().await;
+    cluster.network.limit_link(SLOW_NODE, 1 << 20);
+    for reader in (1..NODE_COUNT).filter(|node| *node != SLOW_NODE).chain([SLOW_NODE]) {
+        let blob = Object::from_blob(vec![reader as u8; 3 << 20]);
+        let location = Location { handle: blob.handle(), holders: [0][..].into() };
+        cluster.nodes[&0].store().insert_cached(blob);
+        let replication = cluster.nodes[&reader].replication();
+        assert_eq!(replication.fetch_objects(vec![location], &Default::default()).await, [Ok(())]);
+    }
+    wait_for_outliers(&cluster, &[(SLOW_NODE, SlowResource::Link)]).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -25,7 +25,9 @@ const MAX_HEDGE_BURST: u32 = 8;
 /// A waiting read is examined again after this share of its age.
 const CHECK_INTERVAL_DIVISOR: u32 = 16;
 const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(10);
-const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(500);
+const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(200);
+/// A read that takes this long without being late may be delayed by the reader's own link.
+const LONG_READ_TIME: Duration = Duration::from_millis(250);
 
 /// The nodes to ask, last first.
 pub(super) type Sources = smallvec::SmallVec<[(NodeIndex, ReadMode); 4]>;
@@ -96,8 +98,11 @@ impl SourceSpeeds {
         if self.report_time.is_some_and(|time| time.elapsed() < MIN_REPORT_INTERVAL) {
             return None;
         }
-        let duration = self.predict_duration(node, MIN_BULK_BYTES)?;
-        self.report_time = Some(Instant::now());
+        self.estimate_rate(node).inspect(|_| self.report_time = Some(Instant::now()))
+    }
+
+    pub fn estimate_rate(&self, excluded_node: NodeIndex) -> Option<u64> {
+        let duration = self.predict_duration(excluded_node, MIN_BULK_BYTES)?;
         Some((MIN_BULK_BYTES as f64 / duration.as_secs_f64()) as u64)
     }
 }
@@ -140,6 +145,9 @@ impl State {
             if is_late && !is_outlier {
                 let report = speeds.lock().take_report(source);
                 report.into_iter().for_each(|rate| self.report_late_read(source, rate));
+            }
+            if !is_late && request_time.elapsed() >= LONG_READ_TIME {
+                self.options.speed_monitor.iter().for_each(|monitor| monitor.request_check());
             }
             if is_late || is_outlier {
                 let is_slow = self.create_slowness_predicate();

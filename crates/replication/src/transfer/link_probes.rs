@@ -1,4 +1,5 @@
-//! Finds out whether this node's link is slow, once a reader has reported a late reply.
+//! Finds out whether this node's link is slow, once a reader has reported a late reply, or the node's
+//! own reads are much slower than those of its peers.
 //!
 //! The reader cannot tell a slow link from one that many readers share, or from a slow disk. So the
 //! source sends a probe to two peers, and allows for its own load.
@@ -19,7 +20,10 @@ const BUSY_RATE_DIVISOR: f64 = 4.0;
 const MIN_PROBE_TIMEOUT: Duration = Duration::from_millis(100);
 const PROBE_BOUNDS_BYTES: (u64, u64) = (256 << 10, 8 << 20);
 const MAX_BUSY_PROBE_COUNT: usize = 3;
-/// The pause after an examination. It doubles while the link stays slow.
+/// The time after an examination in which no other starts. It doubles while reports keep arriving, and
+/// is short at first, since a probe passes if it precedes most of the link's queue.
+const COOLDOWN_BOUNDS: (Duration, Duration) = (Duration::from_millis(50), Duration::from_secs(2));
+/// The pause between probes of a slow link, which also doubles.
 const PAUSE_BOUNDS: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(16));
 /// A node counts as a reader for this long after its request.
 const READER_LIFETIME: Duration = Duration::from_secs(2);
@@ -28,11 +32,20 @@ const READER_LIFETIME: Duration = Duration::from_secs(2);
 pub(super) struct LinkState {
     request_times: Map<NodeIndex, Instant>,
     is_being_examined: bool,
+    /// The start and the length of the latest cooldown.
+    cooldown: Option<(Instant, Duration)>,
 }
 
 impl LinkState {
     pub fn record_request(&mut self, reader: NodeIndex) {
         self.request_times.insert(reader, Instant::now());
+    }
+
+    fn extend_cooldown(&mut self) -> Duration {
+        let (min_length, max_length) = COOLDOWN_BOUNDS;
+        let recent = self.cooldown.filter(|(start_time, _)| start_time.elapsed() < 4 * max_length);
+        let length = recent.map_or(min_length, |(_, length)| max_length.min(2 * length));
+        self.cooldown.insert((Instant::now(), length)).1
     }
 
     fn count_readers(&mut self) -> u64 {
@@ -53,13 +66,14 @@ impl Rpc for ReportLateRead {
     type Reply = ();
 }
 
+/// The receiver echoes the bytes, which tests both directions.
 #[derive(Serialize, Deserialize)]
 struct ProbeLink(Bytes);
 
 impl Rpc for ProbeLink {
     const METHOD: u16 = 249;
     const LANE: Lane = Lane::Bulk;
-    type Reply = ();
+    type Reply = Bytes;
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -70,15 +84,31 @@ enum ProbeResult {
 }
 
 pub(super) fn register_handlers(state: &Arc<State>) {
-    state.transport.register(|_, ProbeLink(_)| async {});
+    state.transport.register(|_, ProbeLink(bytes)| async { bytes });
     state.transport.register_weakly(state, |state, reader, request: ReportLateRead| async move {
-        if !std::mem::replace(&mut state.transfers.link.lock().is_being_examined, true) {
-            state.tasks.spawn(state.clone().examine_link(reader, request.bytes_per_second));
-        }
+        state.start_link_examination(reader, request.bytes_per_second)
     });
 }
 
+impl crate::Replication {
+    /// The mean rate of the sources of this node's recent bulk reads.
+    pub fn get_read_bytes_per_second(&self) -> Option<u64> {
+        self.state.transfers.speeds.lock().estimate_rate(self.state.local_index)
+    }
+
+    /// Tells the [`SpeedMonitor`](crate::SpeedMonitor) if the link is far below `bytes_per_second`.
+    pub fn start_link_examination(&self, bytes_per_second: u64) {
+        self.state.start_link_examination(self.state.local_index, bytes_per_second);
+    }
+}
+
 impl State {
+    fn start_link_examination(self: &Arc<Self>, reader: NodeIndex, bytes_per_second: u64) {
+        if !std::mem::replace(&mut self.transfers.link.lock().is_being_examined, true) {
+            self.tasks.spawn(self.clone().examine_link(reader, bytes_per_second));
+        }
+    }
+
     pub(super) fn report_late_read(&self, source: NodeIndex, bytes_per_second: u64) {
         self.transport.send(source, ReportLateRead { bytes_per_second });
     }
@@ -101,7 +131,8 @@ impl State {
             }
             monitor.set_link_slow(false);
         }
-        sleep(PAUSE_BOUNDS.0).await;
+        let cooldown = self.transfers.link.lock().extend_cooldown();
+        sleep(cooldown).await;
         self.transfers.link.lock().is_being_examined = false;
     }
 
@@ -129,7 +160,7 @@ impl State {
             .clamp(PROBE_BOUNDS_BYTES.0, PROBE_BOUNDS_BYTES.1);
         let duration =
             MIN_PROBE_TIMEOUT.max(Duration::from_secs_f64(size_bytes as f64 / required_rate));
-        let payload = Bytes::from(vec![0; size_bytes as usize]);
+        let payload = Bytes::from(vec![0; size_bytes as usize / 2]);
         // A peer that fails says nothing about the link's speed.
         let send_probe = async |peer, delay| {
             sleep(delay).await;

@@ -28,8 +28,9 @@ const BATCH_GROWTH_FACTOR: u32 = 4;
 const MAX_BATCH_STEP_COUNT: u32 = 2048;
 /// The longest time for which an announced assignment keeps a worker from asking for steps.
 const ASSIGNMENT_TIMEOUT: Duration = Duration::from_millis(500);
-/// A node counts as slow for this long after it had a straggler.
-const SLOWNESS_LIFETIME: Duration = Duration::from_secs(10);
+/// A node counts as slow for this long after it had a straggler. Its own load may have caused that, and
+/// the control log names the nodes that stay slow.
+const SLOWNESS_LIFETIME: Duration = Duration::from_secs(1);
 /// The steps whose inputs' holders are told too, at each end of the queue.
 const SAMPLED_STEP_COUNT: usize = 4;
 
