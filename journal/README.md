@@ -30,6 +30,7 @@ Start with [the main design decisions](design.md). [Assumptions](assumptions.md)
 - [The parts of a run](progress-parts.md): splitting `Progress` by concern.
 - [Partitions of a run](partitions.md): imports, messages between owners, and seals.
 - [Typed aborts](typed-aborts.md): reasons instead of messages.
+- [Slow nodes](slow-nodes.md): copies, hedged reads and outliers.
 - [Small caches and faults](small-caches-and-faults.md): what each adds to a job, measured.
 - [The overhead of a step](step-overhead.md), and of [a small job](small-jobs.md).
 - [Parsing graph files](graph-file-parsing.md) and [placing uploads](upload-placement.md).

@@ -28,6 +28,7 @@ const RECOVERY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// A measurement takes about 15 ms of one core.
 const CPU_MEASUREMENT_LIFETIME: Duration = Duration::from_secs(4);
 const REFERENCE_LIFETIME: Duration = Duration::from_secs(30);
+const DELAYED_REFERENCE_LIFETIME: Duration = Duration::from_secs(5);
 /// A new outlier is compared with a reference of at most this age, since a load may have slowed all nodes.
 const MAX_CONFIRMATION_AGE: Duration = Duration::from_millis(200);
 const READ_PROBE_TIMEOUT: Duration = Duration::from_millis(80);
@@ -36,6 +37,14 @@ const ASKED_PEER_COUNT: usize = 4;
 const REPLY_COUNT: usize = 3;
 const MIN_REPLY_COUNT: usize = 2;
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The peers' speed, as this node last asked for it.
+struct Reference {
+    speed: Option<Speed>,
+    time: Instant,
+    /// This node's disk has been delayed ever since. Otherwise the peers' delays may be long over.
+    covers_disk_delay: bool,
+}
 
 pub(crate) struct SpeedSensors {
     control: Control,
@@ -129,7 +138,8 @@ impl Services {
                 _ => self.compare_with_peers(&mut reference, &logged).await,
             };
             resources.extend(link);
-            if let Some((Some(Speed { read_bytes_per_second: Some(peer_rate), .. }), _)) = reference
+            if let Some(peer_rate) =
+                reference.as_ref().and_then(|known| known.speed?.read_bytes_per_second)
                 && let Some(own_rate) = self.replication.get_read_bytes_per_second()
                 && own_rate <= peer_rate / READ_RATE_FACTOR
                 && examined_rate.replace(own_rate) != Some(own_rate)
@@ -157,7 +167,7 @@ impl Services {
     /// `reference` caches the peers' speed with its time. Without one, the node is no outlier.
     async fn compare_with_peers(
         &self,
-        reference: &mut Option<(Option<Speed>, Instant)>,
+        reference: &mut Option<Reference>,
         logged: &BTreeSet<SlowResource>,
     ) -> BTreeSet<SlowResource> {
         // One measurement changes no verdict.
@@ -175,15 +185,25 @@ impl Services {
         let compare = |speed: Option<Speed>| {
             speed.map(|speed| find_outliers(own, speed, logged)).unwrap_or_default()
         };
-        if let Some((speed, time)) = *reference {
-            let outliers = compare(speed);
-            let max_age =
-                if outliers.is_subset(logged) { REFERENCE_LIFETIME } else { MAX_CONFIRMATION_AGE };
+        let is_disk_delayed = own.read_delay.max(own.sync_delay) >= MIN_SLOW_DISK_DELAY;
+        if let Some(Reference { speed, time, covers_disk_delay }) = reference {
+            let outliers = compare(*speed);
+            *covers_disk_delay &= is_disk_delayed;
+            let max_age = if !outliers.is_subset(logged) || is_disk_delayed && !*covers_disk_delay {
+                MAX_CONFIRMATION_AGE
+            } else if is_disk_delayed {
+                DELAYED_REFERENCE_LIFETIME
+            } else {
+                REFERENCE_LIFETIME
+            };
             if time.elapsed() < max_age {
                 return outliers;
             }
         }
-        compare(reference.insert((self.query_peer_speed().await, Instant::now())).0)
+        let speed = self.query_peer_speed().await;
+        *reference =
+            Some(Reference { speed, time: Instant::now(), covers_disk_delay: is_disk_delayed });
+        compare(speed)
     }
 
     /// A step reads its chunks in turn, so its own reads would take long to show a slow disk.

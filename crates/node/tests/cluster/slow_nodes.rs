@@ -137,6 +137,14 @@ async fn reader_finds_its_own_link_slow_although_no_node_reads_from_it() {
 #[tokio::test(start_paused = true)]
 async fn uploads_pass_over_a_slow_disk_and_keep_three_replicas() {
     let (mut cluster, latency) = (start_cluster().await, Duration::from_millis(200));
+    // A short delay of all disks must not hide a later one.
+    cluster.disks.iter().for_each(|disk| disk.set_sync_latency(latency));
+    cluster.nodes[&SLOW_NODE].replication().probe_local_disk().await;
+    sleep(2 * latency).await;
+    cluster.disks.iter().for_each(|disk| disk.set_sync_latency(Duration::ZERO));
+    for index in 0..20_u8 {
+        cluster.upload_scattered_blob("blob", vec![index]).await;
+    }
     cluster.get_disk(SLOW_NODE).set_sync_latency(latency);
     let mut delayed_count = 0;
     for index in 0..200_u32 {
