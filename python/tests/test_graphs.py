@@ -68,6 +68,10 @@ def test_lookup_and_verification(cluster: hashfold.Client) -> None:
     assert cluster.estimate_price(build_sum(3)) == 0
 
 
+def test_single_node_is_no_outlier(cluster: hashfold.Client) -> None:
+    assert cluster.list_slow_nodes() == {}
+
+
 def test_failure_names_the_step_and_shows_its_standard_error(cluster: hashfold.Client) -> None:
     graph, toolbox = create_graph()
     broken = graph.add_step(toolbox, args=["exit", "7", "no such variable"], name="broken")
