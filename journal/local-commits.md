@@ -165,7 +165,14 @@ the checks of labels and encodings. These options were not built:
 A backup's links are absolute, because readers follow them from the journal during a link switch. Restoring it left them absolute, which breaks them once
 the store is moved. A verbatim backup would instead let a reader find a dangling link, and so the fill value. A failed commit now restores a second,
 verbatim link. A withdrawn template's links get their original targets after that commit, by renames that change no contents. They stay absolute after a
-crash between the two steps, and on another file system than the staging directory.
+crash between the two steps. Each link is staged beside its own directory, which may be on another file system.
+
+## Deferred regions that share a chunk
+
+A template was withdrawn only if its files were unchanged. Another region in the same chunk therefore kept it published, and a write that then
+failed kept the values of its other variables. A shared chunk is now withdrawn and committed by region. Comparing the region's values cannot
+decide the withdrawal: a later write may have stored equal values, and would be undone. So the process lists the regions of its commits to such
+a chunk, and any other change leaves the template published.
 
 ## Graph files and trees
 

@@ -4,6 +4,7 @@ import contextvars
 import gc
 import os
 import shutil
+import signal
 import subprocess
 import sys
 import tempfile
@@ -322,7 +323,6 @@ def test_deferred_tree_is_stored(lazy: xr.Dataset, tmp_path: Path, engine: Any) 
     xr.testing.assert_equal(xr.load_datatree(path), expected)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the restored link stays absolute")
 def test_failed_deferred_write_keeps_a_relative_link_on_another_file_system(
     lazy: xr.Dataset, tmp_path: Path
 ) -> None:
@@ -378,7 +378,6 @@ def test_concurrent_deferred_regions_share_a_commit(
     xr.testing.assert_equal(load_store(path), SERIES + is_written)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the batch shares the interrupt")
 def test_interrupt_of_a_shared_commit_fails_only_one_write(
     lazy: xr.Dataset, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -388,16 +387,89 @@ def test_interrupt_of_a_shared_commit_fails_only_one_write(
         *(part.to_zarr(path, region="auto", compute=False) for part in parts)
     )
     barrier = threading.Barrier(len(writes), timeout=60)
-    monkeypatch.setattr(group_commit, "lock_name", lambda key: (barrier.wait(), lock_name(key))[1])
-    commit_outputs = _native.commit_outputs
+    commit_outputs, commit_started = _native.commit_outputs, threading.Event()
 
-    def interrupt_commit(*args: Any) -> None:
-        # Python handles a SIGINT when the native call returns.
-        commit_outputs(*args).close()
+    def lock_main_thread_first(key: str) -> Any:
+        barrier.wait()
+        assert threading.current_thread() is threading.main_thread() or commit_started.wait(60)
+        return lock_name(key)
+
+    def interrupt_commit(*args: Any) -> Any:
+        commit_started.set()
+        guard = commit_outputs(*args)
+        signal.pthread_kill(threading.main_thread().ident or 0, signal.SIGINT)
+        assert signal_handled.wait(60)
+        return guard
+
+    def raise_interrupt(*_: Any) -> None:
+        signal_handled.set()
         raise KeyboardInterrupt
 
+    monkeypatch.setattr(group_commit, "lock_name", lock_main_thread_first)
     monkeypatch.setattr(_native, "commit_outputs", interrupt_commit)
-    with ThreadPoolExecutor(len(writes)) as pool:
-        futures = [pool.submit(write.compute) for write in writes]
+    signal_handled = threading.Event()
+    previous_handler = signal.signal(signal.SIGINT, raise_interrupt)
+    try:
+        with ThreadPoolExecutor(1) as pool:
+            future = pool.submit(writes[1].compute)
+            with pytest.raises(KeyboardInterrupt):
+                writes[0].compute(scheduler="synchronous")
+    finally:
+        signal.signal(signal.SIGINT, previous_handler)
+    assert future.exception() is None
     xr.testing.assert_equal(load_store(path), SERIES + 1)
-    assert sum(future.exception() is not None for future in futures) == 1
+
+
+@pytest.mark.parametrize("zarr_format", [2, 3])
+@pytest.mark.parametrize("failed_index", [0, 1])
+def test_region_that_conflicts_in_a_shared_chunk_keeps_none_of_its_values(
+    lazy: xr.Dataset, tmp_path: Path, failed_index: int, zarr_format: int
+) -> None:
+    SERIES.to_zarr(path := tmp_path / "output", encoding=CHUNK_ENCODING, zarr_format=zarr_format)
+    parts = [create_mixed_dataset(lazy, steps) for steps in (slice(3), slice(3, 6))]
+    writes = [part.to_zarr(path, region="auto", compute=False, safe_chunks=False) for part in parts]
+    # As in `dask.compute(*writes)`, all chunks are staged before the first commit.
+    commits = []
+    for write in dask.base.optimize(*writes):
+        graph = dict(write.dask)
+        task = graph[write.key]
+        commits.append((task, {key: dask.local.get_sync(graph, key) for key in task.dependencies}))
+    (failed_task, failed_inputs), (task, inputs) = commits[failed_index], commits[1 - failed_index]
+    task(inputs)
+    with pytest.raises(hashfold.HashfoldError, match="another writer"):
+        failed_task(failed_inputs)
+    is_written = SERIES.time.isin(parts[1 - failed_index].time)
+    xr.testing.assert_equal(load_store(path), SERIES + is_written)
+
+
+@pytest.mark.parametrize("later_steps", [slice(2), slice(2, 4)])
+def test_failed_region_keeps_exactly_a_later_write_to_its_chunk(
+    lazy: xr.Dataset, tmp_path: Path, later_steps: slice
+) -> None:
+    SERIES.to_zarr(path := tmp_path / "output")
+    mixed = replace_blocks(create_mixed_dataset(lazy, slice(2)), lambda _: 1 // 0)
+    write = mixed.to_zarr(path, region="auto", compute=False, safe_chunks=False)
+    (lazy + 1).isel(time=later_steps).to_zarr(path, region="auto")
+    with pytest.raises(ZeroDivisionError):
+        write.compute()
+    xr.testing.assert_equal(load_store(path), SERIES + SERIES.time.isin(SERIES.time[later_steps]))
+
+
+def test_second_computation_changes_nothing_during_the_commit_of_the_first(
+    lazy: xr.Dataset, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    path = tmp_path / "output"
+    (write,) = dask.base.optimize(create_mixed_dataset(lazy).to_zarr(path, compute=False))
+
+    def compute_again(key: str) -> Any:
+        monkeypatch.undo()
+        with pytest.raises(hashfold.HashfoldError, match="another computation"):
+            write.compute(scheduler="synchronous")
+        return lock_name(key)
+
+    monkeypatch.setattr(group_commit, "lock_name", compute_again)
+    write.compute()
+    with pytest.raises(hashfold.HashfoldError, match="its write has ended"):
+        write.compute()
+    xr.testing.assert_equal(load_store(path), SERIES + 1)
+    assert list(tmp_path.iterdir()) == [path]

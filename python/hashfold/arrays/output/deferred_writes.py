@@ -8,7 +8,9 @@ the graph if it can, and otherwise the last task fails instead of discarding tha
 """
 
 import contextlib
+import fcntl
 import hashlib
+import itertools
 import json
 import os
 import sys
@@ -19,6 +21,7 @@ from pathlib import Path
 from typing import Any
 
 from hashfold import _native
+from hashfold.arrays.output.shared_chunks import SharedChunk, record_commit
 from hashfold.arrays.output.staging import INTERNAL_PREFIXES
 from hashfold.errors import ConcurrentWriteError, HashfoldError
 from hashfold.graph import format_file_version
@@ -34,6 +37,32 @@ def create_missing_directory_error(directory: Path) -> HashfoldError:
         f"the staging directory {directory} is absent: its write has ended, or this Dask worker "
         "does not share the client's file system"
     )
+
+
+@contextlib.contextmanager
+def lock_staging_directory(directory: Path, is_commit: bool) -> Iterator[None]:
+    """Keeps a second computation of one graph from changing `directory` during its commit.
+
+    A chunk's write cannot wait, since it would block the event loop that the commit needs.
+    """
+    try:
+        descriptor = os.open(directory, os.O_RDONLY)
+    except FileNotFoundError:
+        raise create_missing_directory_error(directory) from None
+    try:
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX if is_commit else fcntl.LOCK_SH | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise HashfoldError("another computation is committing this write") from None
+        except OSError:
+            # The file system has no locks.
+            pass
+        yield
+    finally:
+        # A forked process may have inherited the descriptor.
+        with contextlib.suppress(OSError):
+            fcntl.flock(descriptor, fcntl.LOCK_UN)
+        os.close(descriptor)
 
 
 def list_file_statuses(path: str) -> Iterator[tuple[str, os.stat_result]]:
@@ -85,19 +114,24 @@ def list_relative_links(entry: Path | os.DirEntry[str]) -> Iterator[tuple[Path, 
                     yield from list_relative_links(child)
 
 
-def restore_relative_links(link_targets: Mapping[Path, str], staging_directory: Path) -> None:
+def restore_relative_links(link_targets: Mapping[Path, str]) -> None:
     """Replaces the absolute links of a committed backup by the equivalent `link_targets`.
 
     They must be absolute during the commit, in which readers follow them from another directory.
     """
-    for index, (path, link_target) in enumerate(link_targets.items()):
+    paths = sorted(link_targets, key=lambda path: path.parent)
+    for parent, links in itertools.groupby(paths, lambda path: path.parent):
         # After an error, the absolute link still resolves to the same file.
-        with contextlib.suppress(OSError):
-            if os.readlink(path) == os.path.join(path.parent, link_target):
-                # ext4 would clear the replaced inode while a reader follows it.
-                os.link(path, staging_directory / f"absolute-{index}", follow_symlinks=False)
-                os.symlink(link_target, staged_link := staging_directory / f"relative-{index}")
-                staged_link.replace(path)
+        with contextlib.suppress(OSError, HashfoldError):
+            # Each directory may be on another file system.
+            staged_link, guard = _native.create_staging_directory(parent)
+            with contextlib.closing(guard):
+                for index, path in enumerate(filter(Path.is_symlink, links)):
+                    if os.readlink(path) == os.path.join(parent, link_targets[path]):
+                        # ext4 would clear the replaced inode while a reader follows it.
+                        os.link(path, staged_link.with_name(str(index)), follow_symlinks=False)
+                        os.symlink(link_targets[path], staged_link)
+                        staged_link.replace(path)
 
 
 class EarlierOutput:
@@ -123,6 +157,8 @@ class EarlierOutput:
             link for path in changed_paths for link in list_relative_links(path)
         )
         self._versions: dict[Path, dict[str, str]] = {}
+        # By key. Other regions may change these chunks without using the template.
+        self.shared_chunks: dict[str, SharedChunk] = {}
 
     def record_template(self, paths: Collection[Path]) -> None:
         """Any later change under `paths` means that the template is in use."""
@@ -135,10 +171,16 @@ class EarlierOutput:
                 return False
             if any(read_versions(path) != expected for path, expected in self._versions.items()):
                 return False
+            if not all(chunk.is_region_unchanged() for chunk in self.shared_chunks.values()):
+                return False
+            for key, chunk in self.shared_chunks.items():
+                if chunk.has_later_commits():
+                    chunk.region.merge_chunk(key, self._root, self._copy, self._root)
+                record_commit(self._root, self._copy, [key], {chunk.region.path: chunk.region})
             if self._copies:
                 outputs = [(self._copy, self._root)]
                 with contextlib.closing(_native.commit_outputs(outputs, self._copies, [])):
-                    restore_relative_links(self._link_targets, self._copy.parent)
+                    restore_relative_links(self._link_targets)
             return True
 
 

@@ -2,7 +2,7 @@
 
 import os
 from collections.abc import Callable, Set
-from concurrent.futures import Future
+from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
 
@@ -73,6 +73,16 @@ def commit_batch(root: Path, batch: dict[Future[None], CommitRequest]) -> _nativ
     return retired_entries
 
 
+def commit_uninterrupted(
+    root: Path, batch: dict[Future[None], CommitRequest]
+) -> _native.Guard | None:
+    """Python handles signals in the main thread, so Ctrl-C fails only the leader's own call."""
+    if len(batch) == 1:
+        return commit_batch(root, batch)
+    with ThreadPoolExecutor(1) as pool:
+        return pool.submit(commit_batch, root, batch).result()
+
+
 def commit_in_group(
     root: Path, prepare_changes: Callable[[], StoreChanges], chunk_keys: Set[str] | None
 ) -> None:
@@ -87,7 +97,7 @@ def commit_in_group(
             if future.done():
                 return future.result()
             with lock_output(root):
-                retired_entries = commit_batch(root, select_batch(future))
+                retired_entries = commit_uninterrupted(root, select_batch(future))
     finally:
         del _queued_requests[future]
     if retired_entries is not None:

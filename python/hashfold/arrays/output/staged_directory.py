@@ -23,18 +23,23 @@ from hashfold.arrays.output.deferred_writes import (
     check_replaced_paths,
     create_missing_directory_error,
     defer_commit,
+    lock_staging_directory,
     record_replaced_paths,
     wait_for_submitted_writes,
 )
 from hashfold.arrays.output.group_commit import StoreChanges, commit_in_group, commit_store_changes
+from hashfold.arrays.output.process_locks import lock_name
+from hashfold.arrays.output.shared_chunks import Region, SharedChunk, find_region, record_commit
 from hashfold.arrays.output.staged_store import (
     METADATA_NAMES,
     StagedStore,
     create_buffer,
     format_encoding,
+    hash_buffer,
     is_metadata,
     is_under,
     list_prefixes,
+    read_value,
 )
 from hashfold.arrays.output.staging import lock_output, remove_staging_directory
 from hashfold.errors import ConcurrentWriteError, HashfoldError
@@ -70,10 +75,14 @@ class StagedDirectory(StagedStore):
         self._retired_entries: _native.Guard | None = None
         super().__init__(self._open_target(), staged_path.parent)
         (self._directory / "records").mkdir()
-        self._is_exported = False
+        self._is_exported = self._is_deferred = False
         # While a template is published: what it replaced, and its staged, deleted and cleared keys.
         self._template: tuple[EarlierOutput, set[str], set[str], set[str]] | None = None
         self._has_template = False
+        # By the path of the array.
+        self.regions: dict[str, Region] = {}
+        # Of a withdrawn template's shared chunks, by key. The directory `base` has those chunks.
+        self._shared_regions: dict[str, Region] = {}
 
     def __str__(self) -> str:
         return str(self._root)
@@ -172,6 +181,7 @@ class StagedDirectory(StagedStore):
         replaced_keys = self._list_replaced_keys()
         for parent in {(source / key).parent for key in replaced_keys}:
             parent.mkdir(parents=True, exist_ok=True)
+        record_commit(self._root, source, keys | self._deleted_keys, self.regions)
         parents = {key.rpartition("/")[0] for key in keys | replaced_keys}
         metadata_keys = {
             f"{prefix}/{name}".lstrip("/")
@@ -218,6 +228,10 @@ class StagedDirectory(StagedStore):
             self._staged_keys.remove(key)
         source.rename(self._directory / "template")
         source.mkdir()
+        for key in self._list_updated_chunks() if is_region else ():
+            if region := find_region(self.regions, key):
+                earlier.shared_chunks[key] = SharedChunk(self._root / key, region)
+        paths = [*{*paths} - {self._root / key for key in earlier.shared_chunks}]
         earlier.record_template(paths if is_region else [self._root])
         self._template = earlier, self._staged_keys, self._deleted_keys, self._cleared_prefixes
         self._staged_keys, self._deleted_keys, self._cleared_prefixes = set(), set(), set()
@@ -225,6 +239,10 @@ class StagedDirectory(StagedStore):
         self.record_encodings()
 
     def _begin_writes(self) -> None:
+        with lock_name(str(self._directory)):
+            self._withdraw_template()
+
+    def _withdraw_template(self) -> None:
         if self._template is None:
             return
         (earlier, *changes), self._template = self._template, None
@@ -234,24 +252,49 @@ class StagedDirectory(StagedStore):
                 self._staged_keys, self._deleted_keys, self._cleared_prefixes = changes
                 self._has_template, self.target = False, self._open_target()
                 self.record_encodings()
-                # Other writers' changes of the metadata are merged.
+                for key, chunk in earlier.shared_chunks.items():
+                    self._shared_regions[key] = chunk.region
+                    if (self._root / key).exists():
+                        (base := self._directory / "base" / key).parent.mkdir(
+                            parents=True, exist_ok=True
+                        )
+                        _native.link_tree(self._root / key, base)
+                # Other writers' changes of the metadata and of shared chunks are merged.
                 keys = {
                     key
                     for key in self._staged_keys | self._deleted_keys
                     if not is_metadata(key) and not is_under(key, self._cleared_prefixes)
+                    if key not in self._shared_regions
                 }
                 paths = [self._root / key for key in keys | self._cleared_prefixes]
                 record_replaced_paths(self._directory, paths)
+
+    def _merge_shared_chunks(self) -> None:
+        """`check_updated_chunks` then rejects those in which this write's region has changed."""
+        base = self._directory / "base"
+        for key, region in self._shared_regions.items():
+            hash = hash_buffer(read_value(self.target, key))
+            if hash != self._read_hashes[key] and region.merge_chunk(
+                key, base, self._staged.root, self._root
+            ):
+                self._read_hashes[key] = hash
+                self._staged_keys.add(key)
+                self._deleted_keys.discard(key)
 
     def _prepare_deferred_changes(self) -> StoreChanges:
         self._reopen_target()
         check_replaced_paths(self._directory)
         self.merge_metadata()
         self.check_fixed_arrays()
+        self._merge_shared_chunks()
         self.check_updated_chunks()
         return self._describe_changes(self._staged.root)
 
     def _commit_deferred_writes(self) -> None:
+        with lock_staging_directory(self._directory, is_commit=True):
+            self._commit_staged_writes()
+
+    def _commit_staged_writes(self) -> None:
         self._check_directory()
         self.load_worker_changes()
         stores_only_chunks = not (
@@ -263,14 +306,20 @@ class StagedDirectory(StagedStore):
 
     def defer_commit(self, writes: Any, is_region: bool) -> Any:
         """After `publish_template`. Returns a `Delayed` that runs `writes` and commits them."""
+        self._is_deferred = True
         task = CommitTask(self._commit_deferred_writes, self._directory, self._guard)
         return defer_commit(writes, self._begin_writes, task, None if is_region else self._root)
 
     def _check_writable(self) -> None:
         super()._check_writable()
         # Zarr would create the directory again.
-        if self._is_exported:
+        if self._is_exported or self._is_deferred:
             self._check_directory()
+
+    def _exclude_commit(self) -> contextlib.AbstractContextManager[None]:
+        if not self._is_deferred:
+            return contextlib.nullcontext()
+        return lock_staging_directory(self._directory, is_commit=False)
 
     async def get(self, key: str, prototype: Any, byte_range: Any = None) -> Buffer | None:
         value = await super().get(key, prototype, byte_range)
@@ -279,7 +328,12 @@ class StagedDirectory(StagedStore):
             self._write_record(key, "read", self._read_hashes[key])
         return value
 
+    async def set(self, key: str, value: Buffer) -> None:
+        with self._exclude_commit():
+            await super().set(key, value)
+
     async def delete(self, key: str) -> None:
-        await super().delete(key)
-        if self._guard is None:
-            self._write_record(key, "deleted")
+        with self._exclude_commit():
+            await super().delete(key)
+            if self._guard is None:
+                self._write_record(key, "deleted")

@@ -25,6 +25,7 @@ from hashfold.arrays import blocks
 from hashfold.arrays.array import LazyArray
 from hashfold.arrays.expressions import Expression, Reduction, Tiled
 from hashfold.arrays.icechunk_session import is_icechunk_store
+from hashfold.arrays.output.shared_chunks import Region
 from hashfold.arrays.output.staged_directory import StagedDirectory
 from hashfold.arrays.output.staged_memory_store import StagedMemoryStore
 from hashfold.arrays.output.staged_store import (
@@ -202,6 +203,11 @@ class ZarrWriter:
         ):
             self.store.fixed_arrays[target.path] = target
         self.store.encodings.setdefault(target.path, None)
+        if isinstance(self.store, StagedDirectory):
+            ranges = tuple(map(range, start, np.add(start, source.shape).tolist()))
+            self.store.regions[target.path] = Region(
+                target.path, target.metadata, target.shards or target.chunks, ranges
+            )
         if self._records_regions:
             record_region(target, start, source.shape, self.writes_region)
         elif source.shape == target.shape:
