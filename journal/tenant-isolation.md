@@ -54,3 +54,10 @@ disk would be a signal. Standard output is only appended to, so a running hash v
 
 **Buffers that grow.** mimalloc copies them, and keeps the old block for 10 s. Blocks over 128 MiB therefore come from the system's allocator, which
 remaps them, and smaller buffers count twice. This follows from the allocators' design; its gain was not measured by itself.
+
+## Dependants of a fault
+
+A fault has one list of related keys and one of tenants, and every such tenant's lookup showed every such key. A lookup now shows a related key
+only to a tenant that published it, or whose run reached it and logged `DiscloseFaults`. Publications alone would not do: a job's faulted output
+is never published, and its lookup would be `not_found`. That is now the answer for such an output of an earlier release, until it is run again.
+Whether a job that runs the guessed dependant reveals anything was not examined.

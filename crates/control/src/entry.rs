@@ -111,6 +111,9 @@ impl Entry {
                     | Command::Review(ReviewCommand::AddDescendants(fault)) => {
                         keys.extend(fault.related_keys.iter().chain([&fault.key]));
                     }
+                    Command::Review(ReviewCommand::DiscloseFaults { keys: disclosed, .. }) => {
+                        keys.extend(disclosed);
+                    }
                     _ => {}
                 }
             }

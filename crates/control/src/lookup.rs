@@ -2,7 +2,9 @@
 
 use crate::consensus::BarrierProgress;
 use crate::options::REQUEST_TIMEOUT;
-use crate::record::{Publication, Record, Records, Value, derive_confirmation_key};
+use crate::record::{
+    Publication, Record, Records, Value, derive_confirmation_key, derive_disclosure_key,
+};
 use crate::{Control, ControlError, Doubts};
 use hashfold_model::{Hash, Outcome, TenantId};
 use serde::{Deserialize, Serialize};
@@ -136,17 +138,25 @@ impl Control {
             })?;
             Ok(lookups)
         })?;
-        let faults = self.shared.faults.borrow();
+        let faults = self.shared.faults.borrow().clone();
         if faults.count() > 0 {
             for (key, lookup) in keys.iter().zip(&mut lookups) {
+                // The related keys of a fault come from the jobs of all its tenants.
                 if let Some(fault) = faults.find(key)
-                    && (*lookup != Lookup::NotFound || fault.tenants.contains(&tenant))
+                    && (*lookup != Lookup::NotFound
+                        || fault.key == *key && fault.tenants.contains(&tenant)
+                        || self.is_fault_disclosed(tenant, key)?)
                 {
                     *lookup = Lookup::Faulted;
                 }
             }
         }
         Ok(lookups)
+    }
+
+    fn is_fault_disclosed(&self, tenant: TenantId, key: &Hash) -> Result<bool, ControlError> {
+        let key = derive_disclosure_key(tenant, key);
+        Ok(self.shared.table.read_table(|table| table.get_record(key))?.is_some())
     }
 
     /// The doubts for which each of the tenant's publications was checked, by this node's table.

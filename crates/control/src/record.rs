@@ -65,6 +65,8 @@ pub enum Value {
     Regrant(u64),
     /// An epoch in which the uploads that a tenant's tree reaches were logged.
     Classification(u64),
+    /// A job of the tenant has reached a faulted key.
+    FaultDisclosure,
 }
 
 /// Names a tenant's row with the [`Value`] of the same name.
@@ -101,6 +103,10 @@ pub fn derive_disk_ledger_key() -> Hash {
 
 pub fn derive_confirmation_key(tenant: TenantId, computation: &Hash) -> Hash {
     derive_key(&(48u8, tenant, computation))
+}
+
+pub fn derive_disclosure_key(tenant: TenantId, computation: &Hash) -> Hash {
+    derive_key(&(49u8, tenant, computation))
 }
 
 pub fn derive_job_key(job: JobId) -> Hash {

@@ -1,7 +1,7 @@
 //! Suspects, and the checks of returned results that the cluster still owes.
 
 use super::{CommandError, Faults, Membership, State, Transaction};
-use crate::record::{Record, Records, Value, derive_confirmation_key};
+use crate::record::{Record, Records, Value, derive_confirmation_key, derive_disclosure_key};
 use crate::{Fault, Rejection};
 use hashfold_model::{DiskId, Hash, JobId, MemberRole, NodeIndex, TenantId};
 use serde::{Deserialize, Serialize};
@@ -61,6 +61,11 @@ pub enum ReviewCommand {
     /// Precedes faults whose dependants may not all be listed, and doubts the results of [`NO_NODE`].
     /// It is ignored if all these keys are faulted already, so a node can repeat its proposal.
     DoubtDependants(Vec<Hash>),
+    /// Shows the faults of `keys` in the lookups of `tenant`, which need not have published them.
+    DiscloseFaults {
+        tenant: TenantId,
+        keys: Vec<Hash>,
+    },
 }
 
 impl Faults {
@@ -158,6 +163,15 @@ impl<R: Records> Transaction<'_, R> {
             }
             ReviewCommand::Confirm { tenant, doubts, keys } => {
                 self.confirm_publications(tenant, doubts, &keys)?;
+            }
+            ReviewCommand::DiscloseFaults { tenant, keys } => {
+                let log_index = self.log_index;
+                state.table_index = log_index;
+                let keys =
+                    Vec::from_iter(keys.iter().map(|key| derive_disclosure_key(tenant, key)));
+                self.records.update_records(&keys, |_, record| {
+                    record.is_none().then_some(Record { log_index, value: Value::FaultDisclosure })
+                })?;
             }
             ReviewCommand::StallSweep(doubts) => {
                 let faults = Arc::make_mut(&mut state.faults);

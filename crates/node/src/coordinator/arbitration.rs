@@ -87,6 +87,8 @@ impl Coordinator {
         // An arbitration follows only one path of awaits down to its fault.
         let RunContext { job, is_arbitration, .. } = *progress.context();
         let max_caller_count = if is_arbitration { 1 } else { MAX_ARBITRATIONS_PER_RUN };
+        let computations =
+            Vec::from_iter(steps.iter().map(|step| progress.hashes()[*step as usize]));
         for step in steps {
             let computation = progress.hashes()[step as usize];
             let keys = progress.compute_resolved_key(step).into_iter().chain([computation]);
@@ -118,6 +120,10 @@ impl Coordinator {
             ..Fault::default()
         };
         self.fault_log.commit_faults(additions.into_iter().map(create_fault).collect()).await;
+        while let Err(error) = self.fault_log.disclose_faults(tenant, &computations).await {
+            tracing::warn!(%error, "cannot disclose the faults of a run to its tenant");
+            tokio::time::sleep(RETRY_DELAY).await;
+        }
         if let Err(error) = self.fault_published_outputs(progress).await {
             tracing::warn!(%error, "cannot fault the published outputs of a run");
         }

@@ -44,6 +44,25 @@ impl FaultLog {
         Ok(lookups)
     }
 
+    /// Makes the tenant's lookups of the faulted `keys` agree with the answers of its run.
+    pub(crate) async fn disclose_faults(
+        &self,
+        tenant: TenantId,
+        keys: &[Hash],
+    ) -> Result<(), ControlError> {
+        for keys in keys.chunks(MAX_KEYS_PER_COMMAND) {
+            let lookups = keys.iter().zip(self.control.read_local_publications(tenant, keys)?);
+            let hidden = lookups.filter(|(_, lookup)| *lookup == Lookup::NotFound);
+            let keys = Vec::from_iter(hidden.map(|(key, _)| *key));
+            if !keys.is_empty() {
+                self.control
+                    .propose(Command::Review(ReviewCommand::DiscloseFaults { tenant, keys }))
+                    .await?;
+            }
+        }
+        Ok(())
+    }
+
     pub(crate) async fn fault_descendants(
         &self,
         tenant: TenantId,
