@@ -68,7 +68,8 @@ fail; and churn and single cut links in clusters of over 128 nodes.
 ## Under churn and overload
 
 - Four independent histories under churn had 41 uncharged executions. Those that were inspected had been waived, but it was not
-  verified for each that three nodes were unrepaired. The checkers accept any declared waiver in a run with such an outage.
+  verified for each that three nodes were unrepaired. The history check knows neither holders nor the end of a repair, so it accepts
+  a waiver of a job's own steps after the first outage. The simulation also compares each key's holders, unless the members have changed.
 - `promises_hold_while_every_disk_is_replaced_by_the_runbook` failed once at a load average near 400 on 32 cores. Its audit passed its
   deadline before every step was answered, so no exact bill was compared. It had no wrong answer. The delay was not traced.
 - The simulation's `check_suspect_results` lists the retained results once, so it fails if a job then expires and a node becomes suspect

@@ -16,9 +16,9 @@ pub struct History {
     pub(crate) trees: BTreeMap<Hash, Vec<Hash>>,
     /// Each is a node, and a time by which its process had ended.
     pub(crate) stops: Vec<(usize, u64)>,
-    /// Three nodes were unavailable at once, so bills may have waivers.
+    /// From this time on, three nodes may have been unavailable at once, so jobs may have waivers.
     #[serde(default)]
-    pub(crate) has_outage: bool,
+    pub(crate) outage_start_us: Option<u64>,
     /// In order of their end.
     pub(crate) events: Vec<Event>,
     pub(crate) audits: Vec<Audit>,

@@ -80,9 +80,9 @@ impl Recorder {
         self.history.lock().stops.push((node, self.get_time_us()));
     }
 
-    /// Records that a fault may make all three replicas of a record unreachable.
+    /// Records that a fault may make all three replicas of a record unreachable. Call it first.
     pub fn declare_outage(&self) {
-        self.history.lock().has_outage = true;
+        self.history.lock().outage_start_us.get_or_insert(self.get_time_us());
     }
 
     pub fn get_time_us(&self) -> u64 {

@@ -9,7 +9,9 @@ use crate::stripes::draw_policy;
 use hashfold_control::{
     Bootstrap, ControlError, ControlOptions, MemoryPermit, NodeDescriptor, Tuning, hash_token,
 };
-use hashfold_model::{JobId, NodeIndex, ScaleOptions, StoragePolicy};
+use hashfold_model::{
+    Hash, JobId, MemberRole, NodeIndex, REPLICA_COUNT, ScaleOptions, StoragePolicy,
+};
 use hashfold_node::{Node, NodeOptions, SimulatedProcessor};
 use hashfold_oracle::Bill;
 use hashfold_store::SimulatedDisk;
@@ -168,7 +170,18 @@ impl Cluster {
         let waived = hashfold_node::sum_payments(&node.control().list_payments(job)?).waived;
         let waived = Bill { execution_count: waived.execution_count, price: waived.price };
         let times = [entry.spec.submitted_at_ms, end.finished_at_ms];
-        self.checker.check_waiver(job, waived, times.map(|time| self.convert_timestamp(time)));
+        let view = node.control().subscribe_view().borrow().clone();
+        let bypassed_holders = node.control().get_bypassed_holders();
+        // After a change of the members, any key may have had other holders during the job.
+        let members = view.members().iter().filter(|member| member.role == MemberRole::Voter);
+        let has_first_ring = members.map(|member| member.index).eq(0..self.settings.founder_count)
+            && self.list_machines().len() == self.settings.founder_count as usize;
+        let list_complete_holders = |key: Hash| {
+            let holders = view.select_nodes(key.get_prefix(), REPLICA_COUNT, |_| true).into_iter();
+            holders.filter(|holder| has_first_ring && !bypassed_holders.contains(holder)).collect()
+        };
+        let times = times.map(|time| self.convert_timestamp(time));
+        self.checker.check_waiver(job, waived, times, list_complete_holders);
         Ok(waived)
     }
 

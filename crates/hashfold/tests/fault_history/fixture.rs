@@ -216,18 +216,15 @@ impl Fixture {
     }
 
     pub fn stop_nodes(&self, nodes: &[usize], signal: Signal) {
+        let is_stopped =
+            |node: &usize| nodes.contains(node) || self.processes.lock()[*node].is_none();
+        if (0..self.node_count).filter(is_stopped).count() >= 3 {
+            self.recorder.declare_outage();
+        }
         self.signal_nodes(nodes, signal);
         for node in nodes {
             self.processes.lock()[*node].take().unwrap().wait().unwrap();
             self.recorder.declare_stop(*node);
-        }
-        if self.processes.lock()[..self.node_count]
-            .iter()
-            .filter(|process| process.is_none())
-            .count()
-            >= 3
-        {
-            self.recorder.declare_outage();
         }
     }
 

@@ -177,6 +177,28 @@ fn collect_final_usage(history: &History, audit: &Audit) -> BTreeMap<JobId, JobB
     usage
 }
 
+fn get_waived_bill(bill: &JobBill) -> Bill {
+    Bill { execution_count: bill.waived.execution_count, price: bill.waived.price }
+}
+
+/// A job may waive only its own executions, and only if it had not ended before the first outage.
+fn check_waiver(history: &History, bill: &JobBill) -> Option<String> {
+    let waived = Some(get_waived_bill(bill)).filter(|waived| *waived != Bill::default())?;
+    let shows_end = |event: &Event| match &event.reply {
+        Reply::Job(summary) => event.get_job() == Some(bill.job) && summary.state.is_finished(),
+        Reply::Jobs(bills) => bills.iter().any(|other| other.job == bill.job && other.is_final()),
+        _ => false,
+    };
+    let start_us = history.outage_start_us.unwrap_or(u64::MAX);
+    if history.events.iter().any(|event| event.end_us < start_us && shows_end(event)) {
+        return Some(format!("a job ended before any outage, but has a waiver: {bill:?}"));
+    }
+    let maximum = Bill::from_charges(list_charges(history, &history.jobs.get(&bill.job)?.outputs));
+    let total = Bill { execution_count: bill.execution_count, price: bill.price }.add_bill(waived);
+    (!total.is_at_most(maximum))
+        .then(|| format!("a job's steps cost {maximum:?}, but it has {bill:?}"))
+}
+
 pub fn check_billing(history: &History, _: &Facts) -> Vec<String> {
     let mut messages = Vec::new();
     for event in &history.events {
@@ -191,6 +213,7 @@ pub fn check_billing(history: &History, _: &Facts) -> Vec<String> {
     // A corrupt value changes the executions of its descendants, and P1 does not cover a minority.
     for audit in list_final_audits(history).filter(|_| history.fault_classes.is_empty()) {
         let usage = collect_final_usage(history, audit);
+        messages.extend(usage.values().filter_map(|bill| check_waiver(history, bill)));
         let (mut is_job_list_exact, mut is_usage_exact) = (false, false);
         for event in iterate_audit(history, audit) {
             let Reply::Jobs(bills) = &event.reply else { continue };
@@ -206,10 +229,7 @@ pub fn check_billing(history: &History, _: &Facts) -> Vec<String> {
                 let total =
                     Bill { execution_count, price: bills.iter().map(|bill| bill.price).sum() };
                 let usage_bills = bills.iter().filter_map(|bill| usage.get(&bill.job));
-                let waivers = usage_bills.filter(|_| history.has_outage).map(|bill| Bill {
-                    execution_count: bill.waived.execution_count,
-                    price: bill.waived.price,
-                });
+                let waivers = usage_bills.map(get_waived_bill);
                 let waived = waivers.fold(Bill::default(), Bill::add_bill);
                 let oracle = create_billing_oracle(history, event.get_interval());
                 match event.request {

@@ -337,6 +337,30 @@ fn a_created_tenant_pays_the_exact_price_and_ends_without_stored_bytes() {
 }
 
 #[test]
+fn only_a_job_that_ends_after_an_outage_begins_may_waive_its_own_steps() {
+    let cases =
+        [(Some(0), 9, true), (Some(0), 10, false), (Some(1000), 9, false), (None, 9, false)];
+    for (outage_start_us, price, is_valid) in cases {
+        let mut history = History { outage_start_us, ..create_history(RESULT) };
+        history.steps.get_mut(&STEP).unwrap().price = Some(9);
+        add_event(
+            &mut history,
+            Request::Verify(STEP),
+            create_answers(AnswerStatus::Ok, Some(RESULT)),
+        );
+        let waived = hashfold_client::api::WaivedUsage { execution_count: 1, price };
+        let bill =
+            JobBill { job: JOB, state: JobState::Succeeded, execution_count: 0, price: 0, waived };
+        for request in [Request::ListJobs, Request::ListUsage] {
+            add_event(&mut history, request, Reply::Jobs(vec![bill]));
+        }
+        add_event(&mut history, Request::MeasureStorage, Reply::StoredBytes(0));
+        history.events.iter_mut().for_each(|event| event.tenant = 1);
+        assert_eq!(list_violated(&history).is_empty(), is_valid, "{outage_start_us:?}, {bill:?}");
+    }
+}
+
+#[test]
 fn only_an_emptied_minority_excuses_an_evaluation_that_misses_a_returned_step() {
     let mut history = create_history(RESULT);
     history.fault_classes.insert(FaultClass::MinorityLoss, 0);

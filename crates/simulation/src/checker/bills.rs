@@ -3,10 +3,10 @@
 use super::{Checker, History, Job, Promise};
 use crate::workload::list_outputs;
 use hashfold_control::JobTotals;
-use hashfold_model::{JobId, NodeIndex, Operation, REPLICA_COUNT, StepIndex, TenantId};
+use hashfold_model::{Hash, JobId, NodeIndex, Operation, REPLICA_COUNT, StepIndex, TenantId};
 use hashfold_node::{JobReport, JobState};
 use hashfold_oracle::Bill;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use tokio::time::Instant;
 
 fn convert_totals(totals: JobTotals) -> Bill {
@@ -20,6 +20,8 @@ pub(super) struct Outages {
     impaired_nodes: BTreeSet<NodeIndex>,
     /// The start and the end of each outage.
     intervals: Vec<(Instant, Option<Instant>)>,
+    /// When each node last left `impaired_nodes`.
+    repair_times: BTreeMap<NodeIndex, Instant>,
 }
 
 impl Checker {
@@ -34,14 +36,22 @@ impl Checker {
 
     pub fn record_repair(&self, impaired_nodes: &[NodeIndex]) {
         let outages = &mut self.0.lock().outages;
-        outages.impaired_nodes.retain(|node| impaired_nodes.contains(node));
+        let repaired = outages.impaired_nodes.extract_if(.., |node| !impaired_nodes.contains(node));
+        outages.repair_times.extend(repaired.map(|node| (node, Instant::now())));
         if let Some((_, end @ None)) = outages.intervals.last_mut() {
             *end = (outages.impaired_nodes.len() < REPLICA_COUNT).then(Instant::now);
         }
     }
 
-    /// A job may waive executions only if it ran during an outage.
-    pub fn check_waiver(&self, job: JobId, waived: Bill, [started_at, ended_at]: [Instant; 2]) {
+    /// A job may waive executions only if it ran during an outage, and only those without an intact holder.
+    /// `list_complete_holders` returns the nodes that are known to have received every claim of a key.
+    pub fn check_waiver(
+        &self,
+        job: JobId,
+        waived: Bill,
+        [started_at, ended_at]: [Instant; 2],
+        list_complete_holders: impl Fn(Hash) -> Vec<NodeIndex>,
+    ) {
         let history = &mut *self.0.lock();
         let overlaps = |(start, end): &(Instant, Option<Instant>)| {
             *start <= ended_at && end.is_none_or(|end| end >= started_at)
@@ -49,6 +59,28 @@ impl Checker {
         if waived != Bill::default() && !history.outages.intervals.iter().any(overlaps) {
             let description =
                 format!("job {job} waives {waived:?}, but all records were reachable");
+            history.report_violation(Promise::Billing, description);
+        }
+        // A corrupt value changes the keys of its descendants.
+        if waived == Bill::default() || !history.corrupt_keys.is_empty() {
+            return;
+        }
+        let Outages { impaired_nodes, repair_times, .. } = &history.outages;
+        let was_impaired = |node: &NodeIndex| {
+            impaired_nodes.contains(node)
+                || repair_times.get(node).is_some_and(|time| *time >= started_at)
+        };
+        // A job that a node has started for an evaluation may have a step of any workload.
+        let is_known = history.jobs.contains_key(&job);
+        let jobs = history.jobs.values().filter(|other| other.id == job || !is_known);
+        let charges = jobs.flat_map(|job| &job.workload.steps).flat_map(|step| &step.charges);
+        let unreachable =
+            charges.filter(|charge| list_complete_holders(charge.key).iter().all(was_impaired));
+        let maximum = Bill::from_charges(Vec::from_iter(unreachable.copied()));
+        if !waived.is_at_most(maximum) {
+            let description = format!(
+                "job {job} waives {waived:?}, but its keys without an intact holder cost {maximum:?}"
+            );
             history.report_violation(Promise::Billing, description);
         }
     }
