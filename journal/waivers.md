@@ -40,15 +40,22 @@ After the repair, a lost payment and a new key look alike.
 | Waive every key of a lost range | One new step in 35 would be free for ever, and more after each loss. |
 | Pack each job's paid keys | Packs are optional, and every job would pay for a rare event. |
 | Recompute earlier jobs' resolved keys from the surviving records | A reduce over 500 leaves always has an input whose record is lost. |
-| Waive a key only if a job before the loss can have computed it | Chosen. |
+| Waive a key if the graph of a job before the loss has its operation | Built first, and in ce2cf789. Thunks and released or lost graphs left only the procedure, whose new steps stayed free. |
+| A Bloom filter in the control log | Ten bits a key are 91 MB a year for the nightly job, on each of 3,000 nodes. |
+| A list of each payment's keys, stored as objects | Chosen. |
 
-A step without demands is matched by its key, and any other by its operation. The payments in the control log list their procedures,
-which bounds what no graph shows. The test errs only toward a waiver. It runs once before the settlement, because workers claim most
-keys without the coordinator once the ring is stable again.
+A list has a sorted 6-byte fingerprint for each key. For 200,000 keys the log gets two handles, and the cluster stores 1.2 MB six times:
+2.6 GB a year. After ten years, 3 new keys in a million in the lost ranges match by chance. These figures are computed. The list is stored
+concurrently with the job's report; its effect on a settlement's latency was not measured.
 
-At first, a job's counts had to show that it used no thunks, which they do only for a succeeded job with one coordinator. One failed
-job thus made its procedures free in the lost ranges. A payment now records, for each procedure, how many of its keys were steps of
-the graph. [Some cases remain](open-bugs/new-steps-stay-waived.md).
+One object would not suffice. With three of seven disks lost, one list in 35 is lost too, so a year of nightly jobs would always lose some.
+The second copy is padded until its holders differ. Later changes of the members can still give both the same holders.
+
+Lists are read only by a job that charges a key in a lost range, and only for payments before the last loss. Fingerprints are uniform,
+so one lost segment of a large cluster needs about 11 KB of each list.
+
+Payments of earlier releases have no list, and are compared by procedure. Keeping the graph reader for them would have covered only
+15 nights. The list of a rejected settlement is not removed; a retry with equal keys stores the same objects.
 
 ## The upgrade
 

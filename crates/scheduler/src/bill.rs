@@ -30,8 +30,6 @@ pub struct Bill {
     pub waived: WaivedTotals,
     /// Totals by the prefix of the module's hash.
     pub procedures: BTreeMap<u64, ProcedureTotals>,
-    /// By the same prefix, how many executions are known to be steps of the job's graph, not thunks.
-    pub described_counts: BTreeMap<u64, u64>,
 }
 
 impl Bill {
@@ -51,9 +49,6 @@ impl Bill {
         self.waived.execution_count += other.waived.execution_count;
         self.waived.price += other.waived.price;
         other.procedures.iter().for_each(|(prefix, item)| self.add_item(*prefix, item));
-        for (prefix, count) in &other.described_counts {
-            *self.described_counts.entry(*prefix).or_default() += count;
-        }
     }
 
     fn add_item(&mut self, procedure_prefix: u64, item: &ProcedureTotals) {

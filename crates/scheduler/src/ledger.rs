@@ -505,6 +505,11 @@ impl Ledger {
         })
     }
 
+    /// Like [`Self::iterate_charges`], without the keys that have no execution.
+    pub fn iterate_executions(&self) -> impl Iterator<Item = (Hash, PricedExecution)> + '_ {
+        self.iterate_charges().filter_map(|(key, execution)| Some((key, execution?)))
+    }
+
     pub fn execution_count(&self) -> u64 {
         self.execution_count + self.earlier_bill.execution_count
     }
@@ -528,8 +533,7 @@ impl Ledger {
     /// The bill of the claimed keys, without `earlier_bill`.
     pub fn compute_open_bill(&self) -> Bill {
         let mut bill = Bill { waived: self.waived, ..Bill::default() };
-        let executions = self.iterate_charges().filter_map(|(_, execution)| execution);
-        executions.for_each(|execution| bill.add_execution(execution));
+        self.iterate_executions().for_each(|(_, execution)| bill.add_execution(execution));
         bill
     }
 }

@@ -3,12 +3,13 @@
 //! [`Ledger`]: hashfold_scheduler::Ledger
 
 mod fuel;
+mod key_lists;
 mod lost_claims;
 mod payments;
 
-pub(crate) use lost_claims::ChargedKey;
+pub(crate) use key_lists::KeyList;
 pub use payments::sum_payments;
-pub(crate) use payments::{Ownership, Payments, create_payment};
+pub(crate) use payments::{Ownership, Payments, encode_payment};
 
 use crate::component::{Component, deref_to_services};
 use crate::services::Services;

@@ -1,11 +1,12 @@
 //! Reads a tenant's payments from the control log, and decides whose memo hit a record is.
 
+use super::{Billing, KeyList};
 use crate::services::Services;
 use hashfold_control::{ControlError, Payment, ProvisionalPayment, StatementState};
 use hashfold_model::{Claim, JobId, Map, StatementId, StepRecord, TenantId, wire};
 use hashfold_scheduler::{Bill, PaymentStatus};
 
-/// Version 1 had no waived totals and no `described_counts`.
+/// Version 1 had no waived totals and no key list.
 const ITEMS_FORMAT_VERSION: u8 = 2;
 /// About 1 MiB. The items of a larger payment are only in the report.
 const MAX_ITEM_COUNT: usize = 32_768;
@@ -124,30 +125,40 @@ pub(super) fn iterate_claims(
     record.claims.iter().filter(move |claim| claim.tenant == tenant && !claim.statement.is_marker())
 }
 
-pub(crate) fn create_payment(bill: Bill) -> Payment {
-    let Bill { execution_count, price, waived, mut procedures, mut described_counts } = bill;
+impl Billing {
+    /// `key_prefixes` are those of the keys that `bill` charges.
+    pub(crate) async fn create_payment(&self, bill: Bill, key_prefixes: Vec<u64>) -> Payment {
+        debug_assert!(key_prefixes.len() as u64 >= bill.execution_count);
+        encode_payment(bill, self.store_key_list(key_prefixes).await)
+    }
+}
+
+pub(crate) fn encode_payment(bill: Bill, key_list: KeyList) -> Payment {
+    let Bill { execution_count, price, waived, mut procedures } = bill;
     if procedures.len() > MAX_ITEM_COUNT {
         procedures.clear();
-        described_counts.clear();
     }
     let items =
-        wire::encode_versioned(ITEMS_FORMAT_VERSION, &(procedures, waived, described_counts))
-            .into();
+        wire::encode_versioned(ITEMS_FORMAT_VERSION, &(procedures, waived, key_list)).into();
     Payment { execution_count, price, items, is_provisional: false }
+}
+
+pub(super) fn decode_payment(payment: &Payment) -> (Bill, KeyList) {
+    let &Payment { execution_count, price, ref items, .. } = payment;
+    let decoded = match items.split_first() {
+        Some((1, body)) => {
+            wire::decode(body).map(|procedures| (procedures, Default::default(), KeyList::Absent))
+        }
+        _ => wire::decode_versioned(ITEMS_FORMAT_VERSION, items),
+    };
+    let (procedures, waived, key_list) = decoded.unwrap_or_default();
+    (Bill { execution_count, price, waived, procedures }, key_list)
 }
 
 /// The bill that `payments` add up to.
 pub fn sum_payments(payments: &[Payment]) -> Bill {
     let mut bill = Bill::default();
-    for &Payment { execution_count, price, ref items, .. } in payments {
-        let decoded = match items.split_first() {
-            Some((1, body)) => wire::decode(body)
-                .map(|procedures| (procedures, Default::default(), Default::default())),
-            _ => wire::decode_versioned(ITEMS_FORMAT_VERSION, items),
-        };
-        let (procedures, waived, described_counts) = decoded.unwrap_or_default();
-        bill.add_bill(&Bill { execution_count, price, waived, procedures, described_counts });
-    }
+    payments.iter().for_each(|payment| bill.add_bill(&decode_payment(payment).0));
     bill
 }
 
@@ -160,6 +171,9 @@ mod tests {
         let items = vec![1, 1, 7, 2, 30, 40, 50, 2].into();
         let bill = sum_payments(&[Payment { items, ..Payment::default() }]);
         assert_eq!((bill.procedures[&7].execution_count, bill.procedures[&7].fuel), (2, 30));
-        assert_eq!(sum_payments(&[create_payment(bill.clone())]).procedures, bill.procedures);
+        assert_eq!(
+            sum_payments(&[encode_payment(bill.clone(), KeyList::Absent)]).procedures,
+            bill.procedures
+        );
     }
 }

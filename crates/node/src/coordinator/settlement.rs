@@ -2,10 +2,10 @@
 
 use super::Coordinator;
 use super::driver::{Event, RunDriver, RunGoal};
-use crate::billing::{ChargedKey, Payments, create_payment, sum_payments};
+use crate::billing::{Payments, sum_payments};
 use crate::types::JobError;
 use hashfold_control::{Settlement, StatementState, Verification};
-use hashfold_model::{ClusterView, Hash, Kind, Map, Set, wire};
+use hashfold_model::{ClusterView, Hash, Kind, wire};
 use hashfold_scheduler::{Bill, PaymentStatus};
 use std::{sync::Arc, time::Duration};
 
@@ -107,40 +107,21 @@ impl RunDriver {
     pub(super) async fn waive_lost_claims(&mut self) {
         let (billing, progress) = (&self.coordinator.billing, &self.progress);
         let Some(losses) = billing.wait_for_losses().await else { return };
-        let keys = self.coordinator.run_in_place(progress.graph().step_count(), || {
-            let steps = progress.demanded_steps().iter();
-            let steps: Map<u64, _> = (steps.map(|step| (progress.get_key_prefix(*step), *step)))
-                .filter(|(prefix, _)| losses.is_lost(*prefix))
-                .collect();
-            let describe_key = |(key, execution): (Hash, Option<_>)| {
-                let execution = execution.filter(|_| losses.is_lost(key.get_prefix()))?;
-                let step = steps.get(&key.get_prefix());
-                let operation = step.map(|step| progress.graph().get_operation(*step));
-                Some(ChargedKey::new(key, execution, operation))
-            };
-            progress.ledger().iterate_charges().filter_map(describe_key).collect()
+        let charges = self.coordinator.run_in_place(progress.graph().step_count(), || {
+            let charges = progress.ledger().iterate_executions();
+            charges.filter(|(key, _)| losses.is_lost(key.get_prefix())).collect()
         });
-        let keys = billing.list_lost_claims(progress.context().tenant, &losses, keys).await;
+        let keys = billing.list_lost_claims(progress.context().tenant, &losses, charges).await;
         let statuses = keys.into_iter().map(|key| (key, PaymentStatus::Unknown));
         self.progress.ledger_mut().handle_statuses(statuses.collect());
     }
 
-    /// The open bill with its `described_counts`, which limit the waivers after a loss of claims.
-    fn compute_payment_bill(&self) -> Bill {
-        let progress = &self.progress;
-        self.coordinator.run_in_place(progress.graph().step_count(), || {
-            let steps = progress.demanded_steps().iter();
-            let step_prefixes: Set<u64> =
-                steps.map(|step| progress.get_key_prefix(*step)).collect();
-            let mut bill = progress.ledger().compute_open_bill();
-            for (key, execution) in progress.ledger().iterate_charges() {
-                if let Some(execution) = execution
-                    && step_prefixes.contains(&key.get_prefix())
-                {
-                    *bill.described_counts.entry(execution.procedure_prefix).or_default() += 1;
-                }
-            }
-            bill
+    /// The open bill, and the prefixes of its keys.
+    fn compute_payment_bill(&self) -> (Bill, Vec<u64>) {
+        let ledger = self.progress.ledger();
+        self.coordinator.run_in_place(self.progress.graph().step_count(), || {
+            let key_prefixes = ledger.iterate_executions().map(|(key, _)| key.get_prefix());
+            (ledger.compute_open_bill(), key_prefixes.collect())
         })
     }
 
@@ -153,20 +134,29 @@ impl RunDriver {
 
     /// Call it after `flush_records` and `seal_partitions`.
     /// The ledger's totals are the job's price once this is settled.
-    pub async fn seal_settlement(&mut self) -> Result<Settlement, JobError> {
+    /// The future stores the payment's key list.
+    pub fn seal_settlement(
+        &mut self,
+    ) -> Result<impl Future<Output = Settlement> + use<>, JobError> {
         let job = self.progress.context().job;
         let ledger = self.progress.ledger_mut();
         if ledger.is_overdrawn() {
             return Err(JobError::Unavailable("an earlier run has spent the budget".into()));
         }
         let (ordinal, own_statements) = (ledger.payment_count(), ledger.seal_statements());
-        let ((statements, conflicting_claims), bill) = match self.progress.find_job_seal().cloned()
-        {
-            Some(seal) => ((seal.statements, seal.conflicting_claims), seal.bill),
-            None => (own_statements, self.compute_payment_bill()),
-        };
-        let (payment, baseline_log_index) = (create_payment(bill), self.find_baseline_log_index());
+        let ((statements, conflicting_claims), (bill, key_prefixes)) =
+            match self.progress.find_job_seal().cloned() {
+                Some(seal) => {
+                    ((seal.statements, seal.conflicting_claims), (seal.bill, seal.key_prefixes))
+                }
+                None => (own_statements, self.compute_payment_bill()),
+            };
+        let (billing, baseline_log_index) =
+            (self.coordinator.billing.clone(), self.find_baseline_log_index());
         let verification = Verification { baseline_log_index, ..Verification::default() };
-        Ok(Settlement { job, ordinal, payment, statements, conflicting_claims, verification })
+        Ok(async move {
+            let payment = billing.create_payment(bill, key_prefixes).await;
+            Settlement { job, ordinal, payment, statements, conflicting_claims, verification }
+        })
     }
 }

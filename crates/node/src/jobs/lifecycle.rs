@@ -304,14 +304,16 @@ impl Jobs {
                 driver.flush_records().await;
                 continue;
             }
-            let settlement = driver.seal_settlement().await?;
+            let settlement = driver.seal_settlement()?;
             let progress = &mut driver.progress;
             observer.publish_status(progress);
             let report = build_report(progress, live, observer.options);
             let is_success = report.outputs.iter().all(|a| matches!(a.status, AnswerStatus::Ok(_)));
             let state = if is_success { EndState::Succeeded } else { EndState::Failed };
             let totals = live.status.lock().totals;
-            let finish = self.create_finish_command(entry, state, totals, &report).await?;
+            let finish = self.create_finish_command(entry, state, totals, &report);
+            let (settlement, finish) = tokio::join!(biased; settlement, finish);
+            let finish = finish?;
             let mut ending = live.add_progress(finish.clone());
             if observer.options.requires_acceptance {
                 let covering = self.cover_outputs(entry, &report, &finish).await;
@@ -397,9 +399,9 @@ impl Jobs {
         };
         while tokio::time::timeout(CANCELLED_CLAIM_TIMEOUT, flush_claims(driver)).await.is_ok()
             && !driver.progress.ledger().lacks_cost()
-            && let Ok(settlement) = driver.seal_settlement().await
+            && let Ok(settlement) = driver.seal_settlement()
         {
-            let settle = Command::Settle(settlement);
+            let settle = Command::Settle(settlement.await);
             observer.publish_status(&mut driver.progress);
             let report = build_report(&mut driver.progress, live, observer.options);
             let report = StoredReport { outputs: Vec::new(), ..report };

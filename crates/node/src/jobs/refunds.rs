@@ -2,7 +2,7 @@
 //! a refund of the keys that were paid for before, or whose claims are unreachable or lost.
 
 use super::Jobs;
-use crate::billing::{Payments, create_payment};
+use crate::billing::{KeyList, Payments, encode_payment};
 use crate::types::JobError;
 use futures::{StreamExt, stream};
 use hashfold_control::{Attachment, Command, Payment, ProvisionalPayment, Refund};
@@ -120,6 +120,6 @@ impl Jobs {
                 refund.add_execution(execution);
             }
         }
-        Ok((payment, create_payment(refund)))
+        Ok((payment, encode_payment(refund, KeyList::Absent)))
     }
 }

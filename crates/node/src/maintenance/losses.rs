@@ -149,6 +149,12 @@ impl Losses {
         self.was_lost(position) || self.is_newly_lost(position)
     }
 
+    /// The sorted, disjoint ranges for which [`Self::is_lost`] is true.
+    pub fn list_lost_ranges(&self) -> Vec<HashRange> {
+        let ranges = self.lost_ranges.iter().chain(self.new_lost_segments.iter().copied());
+        HashRangeSet::from_iter(ranges).iter().collect()
+    }
+
     /// The members had lost the disks of every lost segment by this entry of the control log.
     pub fn get_loss_log_index(&self) -> u64 {
         match self.new_lost_segments.is_empty() {

@@ -44,12 +44,21 @@ impl Storage {
             return Ok(Attachment::Inline(bytes));
         }
         let object = self.tasks.run_blocking(move || Object::from_blob(bytes)).await;
-        let handle = object.handle();
         let grant = self.read_fencing_token(tenant, job).create_root_grant();
-        if !self.delegate_attachment(&grant, &object).await {
-            self.replicate_attachment(&grant, object).await?;
+        self.store_attached_object(&grant, object).await.map(Attachment::Stored)
+    }
+
+    /// Stores `object` on the holders of its own hash, where a reader finds it without its record.
+    pub(crate) async fn store_attached_object(
+        &self,
+        grant: &Grant,
+        object: Object,
+    ) -> Result<Handle, JobError> {
+        let handle = object.handle();
+        if !self.delegate_attachment(grant, &object).await {
+            self.replicate_attachment(grant, object).await?;
         }
-        Ok(Attachment::Stored(handle))
+        Ok(handle)
     }
 
     async fn replicate_attachment(&self, grant: &Grant, object: Object) -> Result<(), JobError> {

@@ -2,7 +2,7 @@
 
 use crate::deletion::{count_copies, wait_until};
 use crate::harness::{Cluster, TENANT, create_reduction, create_step, get_error, parse_graph};
-use hashfold_control::{Attachment, Command, Lookup, Settlement};
+use hashfold_control::{Attachment, Command, Fault, Lookup, Settlement};
 use hashfold_model::{
     Claim, Hash, JobId, NodeIndex, Object, PricedExecution, StatementId, StepRecord, TenantId, wire,
 };
@@ -149,6 +149,24 @@ async fn limits_budgets_and_undemanded_steps_do_not_reveal_another_tenants_step(
         transcripts.push(transcript);
     }
     assert_eq!(transcripts[0], transcripts[1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn fault_does_not_reveal_a_dependant_of_another_tenant() {
+    let (cluster, modules) = start_cluster(5).await;
+    let lines = create_fan_out(&modules, "shared", 0..1);
+    let dependant = run_as(&cluster, TENANT, &lines, None).await.outputs[0].computation;
+    let report = run_as(&cluster, OTHER_TENANT, &lines[..lines.len() - 1], None).await;
+    let (key, control) = (report.outputs[0].computation, cluster.get_gateway().control());
+    let (related_keys, tenants) = (vec![dependant], vec![TENANT, OTHER_TENANT]);
+    let fault = Fault { key, related_keys, tenants, ..Fault::default() };
+    control.propose(Command::Fault(fault)).await.unwrap();
+    let look_up_keys =
+        async |tenant| control.lookup_publications(tenant, &[key, dependant]).await.unwrap();
+    assert_eq!(look_up_keys(TENANT).await, [Lookup::Faulted; 2]);
+    assert_eq!(look_up_keys(OTHER_TENANT).await, [Lookup::Faulted, Lookup::NotFound]);
+    run_as(&cluster, OTHER_TENANT, &lines, None).await;
+    assert_eq!(look_up_keys(OTHER_TENANT).await, [Lookup::Faulted; 2]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -495,11 +513,26 @@ async fn released_inline_description_before_a_loss_leaves_new_steps_charged() {
     assert_exact_bills_after_release_and_loss(2).await;
 }
 
-/// See `journal/open-bugs/new-steps-stay-waived.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "new steps are waived")]
 async fn removed_description_before_a_loss_leaves_new_steps_charged() {
     assert_exact_bills_after_release_and_loss(1000).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn payment_between_two_losses_is_not_repeated_and_leaves_new_steps_charged() {
+    let (mut cluster, modules) = start_cluster(7).await;
+    run_as(&cluster, TENANT, &create_fan_out(&modules, "first", 0..2), None).await;
+    assert_exact_bills_after_loss(&mut cluster, 2).await;
+    let lines = create_fan_out(&modules, "third", 2000..2700);
+    let job = run_as(&cluster, TENANT, &lines, None).await.status.job;
+    cluster.get_gateway().retention.release_job(TENANT, job).await.unwrap();
+    replace_disks(&mut cluster, &[1, 2, 3]).await;
+    sleep(Duration::from_secs(60)).await;
+    store_modules(&mut cluster).await;
+    let lines = create_fan_out(&modules, "fourth", 2400..3000);
+    let status = run_as(&cluster, TENANT, &lines, None).await.status;
+    assert_eq!(status.totals.execution_count, 301);
+    assert!(count_waived_executions(&cluster, status.job) > 0);
 }
 
 #[tokio::test(start_paused = true)]

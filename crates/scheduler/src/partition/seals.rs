@@ -49,9 +49,6 @@ impl KeyCharge {
         *uncharged_step_count = uncharged_step_count.saturating_sub(self.is_described.into());
         if let Some(execution) = self.execution {
             bill.add_execution(execution);
-            if self.is_described {
-                *bill.described_counts.entry(execution.procedure_prefix).or_default() += 1;
-            }
         }
     }
 }
@@ -100,6 +97,8 @@ pub struct JobSeal {
     pub payment_count: u32,
     /// Charges each key once. It excludes the job's earlier payments, which the root adds once.
     pub bill: Bill,
+    /// They include the prefix of each key that `bill` charges.
+    pub key_prefixes: Vec<u64>,
     /// The charges that were removed because a lower partition has the same key.
     pub duplicate_count: u64,
     /// The answered applications for which `bill` has no charge.
@@ -160,6 +159,7 @@ pub fn combine_seals(
         job.statements.extend(&charges.statements);
         conflicting_claims.extend(charges.conflicting_claims.iter().copied());
         job.bill.add_bill(&charges.exclusive_bill);
+        job.key_prefixes.extend(&charges.exclusive_prefixes);
         for (key, charge) in &charges.shared_charges {
             job.duplicate_count += u64::from(shared_charges.contains_key(key));
             let known: &mut KeyCharge = shared_charges.entry(*key).or_insert(*charge);
@@ -167,6 +167,7 @@ pub fn combine_seals(
             known.is_described |= charge.is_described;
         }
     }
+    job.key_prefixes.extend(shared_charges.keys().map(|key: &Hash| key.get_prefix()));
     for charge in shared_charges.into_values() {
         charge.add_to_totals(&mut job.bill, &mut job.uncharged_step_count);
     }
