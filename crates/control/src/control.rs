@@ -279,6 +279,10 @@ impl Control {
         jobs.values().cloned().collect()
     }
 
+    pub fn find_unfinished_job(&self, job: JobId) -> Option<Arc<JobEntry>> {
+        self.shared.state.borrow().unfinished_jobs.get(&job).cloned()
+    }
+
     pub fn is_job_sampled(&self, job: JobId) -> bool {
         self.shared.state.borrow().sampled_jobs.contains(&job)
     }

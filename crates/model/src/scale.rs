@@ -1,5 +1,7 @@
 //! The cluster sizes at which behaviour changes.
 
+use std::time::Duration;
+
 /// P1 and P4 together need this many nodes. A smaller cluster is for development, and acknowledges
 /// writes with the nodes that are live.
 pub const MIN_PRODUCTION_NODE_COUNT: usize = 5;
@@ -39,6 +41,9 @@ pub struct ScaleOptions {
     pub dedicated_coordinator_worker_count: usize,
     /// A job that must execute this many steps is divided among owners.
     pub min_partitioned_step_count: usize,
+    /// A coordinator probes a node whose reply is half this late, and avoids it if the probe has no
+    /// answer for this long. A small cluster has marked the node down by then.
+    pub probe_timeout: Duration,
 }
 
 impl Default for ScaleOptions {
@@ -55,6 +60,7 @@ impl Default for ScaleOptions {
             near_peer_count: 24,
             dedicated_coordinator_worker_count: 48,
             min_partitioned_step_count: 16_384,
+            probe_timeout: Duration::from_millis(800),
         }
     }
 }

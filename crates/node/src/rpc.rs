@@ -33,6 +33,7 @@ macro_rules! define_rpc {
 }
 
 pub mod partitions;
+pub mod takeover;
 
 #[derive(Serialize, Deserialize)]
 pub struct Assign {

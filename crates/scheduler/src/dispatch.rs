@@ -78,6 +78,8 @@ struct WorkerState {
     status_time: Duration,
     /// The totals of sessions that ended.
     earlier_totals: WorkerStatus,
+    /// The totals under earlier owners, which are in their timelines.
+    adopted_totals: WorkerStatus,
     last_contact: Duration,
     last_check: Duration,
     /// When the worker last reported a step or was given one.
@@ -93,11 +95,15 @@ impl WorkerState {
         let running_count = current.running_count.min(self.assigned_count);
         let unreported_us =
             (now.saturating_sub(self.status_time) * running_count).as_micros() as u64;
+        let sum_sessions = |get_total: fn(&WorkerStatus) -> u64| {
+            get_total(&current).saturating_sub(get_total(&self.adopted_totals))
+                + get_total(&earlier)
+        };
         WorkerStatus {
-            execution_count: current.execution_count + earlier.execution_count,
-            executing_us: current.executing_us + earlier.executing_us + unreported_us,
-            waiting_us: current.waiting_us + earlier.waiting_us,
-            transferred_bytes: current.transferred_bytes + earlier.transferred_bytes,
+            execution_count: sum_sessions(|totals| totals.execution_count),
+            executing_us: sum_sessions(|totals| totals.executing_us) + unreported_us,
+            waiting_us: sum_sessions(|totals| totals.waiting_us),
+            transferred_bytes: sum_sessions(|totals| totals.transferred_bytes),
             ..current
         }
     }
@@ -106,6 +112,8 @@ impl WorkerState {
 pub(crate) struct Dispatcher {
     placements: Vec<StepAssignment>,
     assigned_count: u32,
+    /// No worker of this owner has seen a higher binding from an earlier one.
+    max_adopted_binding: Binding,
     pub worker_set: WorkerSet,
     workers: BTreeMap<NodeIndex, WorkerState>,
     losses: WorkerLosses,
@@ -121,6 +129,7 @@ impl Dispatcher {
         Self {
             placements: vec![StepAssignment::default(); step_count],
             assigned_count: 0,
+            max_adopted_binding: Binding::default(),
             worker_set: WorkerSet::default(),
             workers: BTreeMap::new(),
             losses: WorkerLosses::default(),
@@ -213,7 +222,7 @@ impl Dispatcher {
     pub fn assign_step(&mut self, step: StepIndex, node: NodeIndex, is_replanned: bool) {
         let placement = &mut self.placements[step as usize];
         debug_assert_eq!(placement.worker, None);
-        placement.binding = placement.binding.advance_by_assignment();
+        placement.binding = placement.binding.max(self.max_adopted_binding).advance_by_assignment();
         placement.is_replanned = is_replanned;
         let outbox = &mut self.place_step(step, node).outbox;
         outbox.steps.push_back(step);
@@ -291,7 +300,7 @@ impl Dispatcher {
         };
         if worker.status.is_some_and(|known| known.session != status.session) {
             worker.earlier_totals = worker.get_totals(worker.status_time);
-            worker.status = None;
+            (worker.status, worker.adopted_totals) = Default::default();
             self.reset_worker(node, Refusal::Unavailable);
         }
         self.update_status(node, status);
@@ -399,6 +408,54 @@ impl Dispatcher {
         let pending = &mut self.workers.entry(node).or_default().outbox.steps;
         while let Some(step) = steps.pop_back() {
             pending.push_front(step);
+        }
+    }
+
+    /// Takes over a worker of an earlier owner.
+    pub fn adopt_worker(&mut self, node: NodeIndex, status: WorkerStatus, max_binding: Binding) {
+        self.max_adopted_binding = self.max_adopted_binding.max(max_binding);
+        self.workers.entry(node).or_default().adopted_totals = status;
+        self.update_status(node, status);
+    }
+
+    /// Whether an earlier owner made the assignment.
+    pub fn is_adopted(&self, binding: Binding) -> bool {
+        self.max_adopted_binding != Binding::default()
+            && binding < self.max_adopted_binding.advance_by_assignment()
+    }
+
+    /// Like `expect_report`, for an assignment by an earlier owner.
+    pub fn expect_earlier_report(&mut self, step: StepIndex, binding: Binding) {
+        let placement = &mut self.placements[step as usize];
+        let is_sole = placement.binding == Binding::default() && binding.is_first_assignment();
+        placement.report = if is_sole { ReportState::Due } else { ReportState::Uncertain };
+        placement.binding = placement.binding.max(binding);
+    }
+
+    /// Leaves the step on `node` if it `is_needed`, and no worker has a later binding.
+    pub fn adopt_step(
+        &mut self,
+        node: NodeIndex,
+        (step, binding): (StepIndex, Binding),
+        is_needed: bool,
+    ) {
+        let is_latest = binding > self.get_placement(step).binding;
+        self.expect_earlier_report(step, binding);
+        if is_needed && is_latest {
+            self.unassign_step(step, None);
+            self.placements[step as usize].is_replanned = !binding.is_first_assignment();
+            self.place_step(step, node);
+        } else {
+            self.open_outbox(node).revoked.push(step);
+        }
+    }
+
+    /// A worker that was not adopted may have executed any step that no other has mentioned.
+    pub fn finish_adoption(&mut self) {
+        let first_binding = Binding::default().advance_by_assignment();
+        self.max_adopted_binding = self.max_adopted_binding.max(first_binding);
+        for placement in self.placements.iter_mut().filter(|p| p.binding == Binding::default()) {
+            placement.report = ReportState::Uncertain;
         }
     }
 

@@ -17,7 +17,7 @@ const MAX_STATEMENT_KEY_COUNT: usize = 8192;
 
 /// Names a statement for each *block* of `MAX_STATEMENT_KEY_COUNT` consecutive steps of a run.
 /// Workers claim resolved keys under it, so it may be settled only once the whole block is charged.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BlockStatements(StatementId);
 
 impl BlockStatements {
@@ -138,6 +138,8 @@ pub struct Ledger {
     /// Those of the blocks come first.
     statements: Vec<Statement>,
     block_count: usize,
+    /// An earlier owner of the run has had the same block statements.
+    has_adopted_blocks: bool,
     reads: Vec<Hash>,
     claims: Vec<(Hash, StatementId)>,
     /// A key did not fit in the budget, so no later one is claimed.
@@ -169,8 +171,14 @@ impl Ledger {
     }
 
     /// Call it before any charge. Returns `None` under a budget, which workers do not know.
-    pub(crate) fn open_blocks(&mut self, step_count: usize) -> Option<BlockStatements> {
+    pub(crate) fn open_blocks(
+        &mut self,
+        step_count: usize,
+        adopted_blocks: Option<BlockStatements>,
+    ) -> Option<BlockStatements> {
         let blocks = self.budget.is_none().then(|| BlockStatements(self.create_statement_id()))?;
+        let blocks = adopted_blocks.unwrap_or(blocks);
+        self.has_adopted_blocks = adopted_blocks.is_some();
         let first_steps = (0..step_count as StepIndex).step_by(MAX_STATEMENT_KEY_COUNT);
         self.statements =
             first_steps.map(|step| Statement::new(blocks.select_statement(step))).collect();
@@ -185,6 +193,13 @@ impl Ledger {
             statement.is_withdrawn = true;
             let indexes = std::mem::take(&mut statement.entry_indexes);
             self.repeat_claims(indexes);
+        }
+    }
+
+    /// Claims every key again that a worker has claimed or will claim.
+    pub fn withdraw_all_blocks(&mut self) {
+        for block in 0..self.block_count {
+            self.withdraw_block((block * MAX_STATEMENT_KEY_COUNT) as StepIndex);
         }
     }
 
@@ -455,6 +470,10 @@ impl Ledger {
         }
         paid_indexes.into_iter().for_each(|index| self.remove_charge(index));
         self.repeat_claims(contested_indexes);
+        // The earlier owner may have withdrawn a block, and paid for its keys under another statement.
+        if self.has_adopted_blocks && payment_count > 0 {
+            self.withdraw_all_blocks();
+        }
     }
 
     fn repeat_claims(&mut self, indexes: Vec<usize>) {
@@ -570,6 +589,19 @@ mod tests {
                 ledger.renew_statements((1, bill.clone()), |_| None);
                 assert_eq!(ledger.is_overdrawn(), budget == 1, "is_waived = {is_waived}, {bill:?}");
             }
+        }
+    }
+
+    #[test]
+    fn payment_of_an_earlier_owner_repeats_the_claims_of_adopted_blocks() {
+        let blocks = Ledger::new(None, PARENT_KEY, 0).open_blocks(1, None);
+        for payment_count in [0, 1] {
+            let mut ledger = Ledger::new(None, CHILD_KEY, 0);
+            assert_eq!(ledger.open_blocks(1, blocks), blocks);
+            let execution = PricedExecution { procedure_prefix: 1, usage: Default::default() };
+            ledger.add_claimed_key(PARENT_KEY, execution, 0);
+            ledger.renew_statements((payment_count, Bill::default()), |_| None);
+            assert_eq!(ledger.take_claims().len(), payment_count as usize);
         }
     }
 

@@ -38,12 +38,13 @@ pub use partition::{
 pub use placement::{DiskShortage, WaitReason};
 pub use planner::{PlacementPolicy, Plan, Planner, PlanningState, WorkerCapacity};
 pub use progress::{
-    Blocker, CheckPurpose, ComputationRecord, Inheritance, Lender, Manifest, PartitionOutcomes,
-    Progress, RecordSummary, RunStatus, StepError, StepResolution, ValueRequests,
+    AdoptedWorker, Blocker, CheckPurpose, ComputationRecord, Inheritance, Lender, Manifest,
+    PartitionLayout, PartitionOutcomes, Progress, RecordSummary, RunStatus, StepError,
+    StepResolution, ValueRequests,
 };
 pub use queue::{
     Arrival, Completion, Delivery, Departure, Effects, Fetch, Occupancy, ProducedValue, Queue,
-    QueueData, QueueOptions, Task, Ticket,
+    QueueData, QueueOptions, QueueSnapshot, Task, Ticket,
 };
 pub use shipped_operation::ShippedOperation;
 pub use topology::{Topology, mark_ancestors};

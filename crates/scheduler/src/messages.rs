@@ -31,7 +31,7 @@ impl RunId {
 }
 
 /// The node that coordinates a run. Workers obey the owner with the highest epoch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct RunOwner {
     pub node: NodeIndex,
     pub epoch: Epoch,
@@ -100,6 +100,11 @@ impl RunContext {
     /// Whether the job's stored description has the run's steps.
     pub fn is_described(&self) -> bool {
         self.depth == 0
+    }
+
+    /// Whether the run is a job's own, which a successor of its owner continues.
+    pub fn allows_takeover(&self) -> bool {
+        self.is_described() && !self.is_check && !self.is_arbitration
     }
 
     /// The context of a job's description.
@@ -219,6 +224,10 @@ impl Binding {
     pub(crate) fn advance_by_handover(self) -> Self {
         debug_assert!(self.allows_handover());
         Self(self.0 + 1)
+    }
+
+    pub(crate) fn is_first_assignment(self) -> bool {
+        self < Self::default().advance_by_assignment().advance_by_assignment()
     }
 
     pub(crate) fn has_handover(self) -> bool {
@@ -359,6 +368,8 @@ pub enum Refusal {
     Unavailable,
     /// Its disk refuses results.
     DiskFull(DiskShortage),
+    /// It knows a later owner of the run.
+    Superseded,
 }
 
 /// What workers tell one another about their load. A lost signal only delays a handover.

@@ -42,7 +42,7 @@ impl RunDriver {
         tracing::trace!(target: "mechanism", "survey");
         let (coordinator, run) = (self.coordinator.clone(), self.id);
         let view = coordinator.get_view();
-        requests.retain(|node, _| coordinator.is_reachable(&view, *node));
+        requests.retain(|node, _| coordinator.is_responsive(&view, *node));
         self.spawn_event(async move {
             let batches = requests.iter().flat_map(|(node, values)| {
                 values.chunks(MAX_REQUESTED_VALUE_COUNT).map(|batch| (*node, batch))

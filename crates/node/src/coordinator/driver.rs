@@ -92,6 +92,8 @@ pub(crate) struct RunDriver {
     pub(super) receiver: mpsc::UnboundedReceiver<Event>,
     /// The first plan is divided among owners if it is large enough.
     pub may_split: bool,
+    /// A worker knows a later owner, so the driver assigns nothing more.
+    pub(super) is_superseded: bool,
     pub(super) partitions: Option<Box<Partitions>>,
     pub(super) partition_failure: Arc<SetOnce<PartitionFailure>>,
     dedication: Option<Arc<()>>,
@@ -148,6 +150,7 @@ impl RunDriver {
             sender,
             receiver,
             may_split: false,
+            is_superseded: false,
             partitions: None,
             partition_failure: Arc::default(),
             dedication: None,
@@ -349,6 +352,9 @@ impl RunDriver {
                 self.last_report = now;
                 self.progress.handle_report(node, Arc::unwrap_or_clone(report));
             }
+            Event::AssignmentReply { status: Err(Refusal::Superseded), .. } => {
+                self.is_superseded = true
+            }
             Event::AssignmentReply { node, status, is_provisional } => {
                 self.progress.handle_assignment_reply(node, status);
                 // Events are handled only after `Start`, so the next assignment confirms the run.
@@ -423,7 +429,7 @@ impl RunDriver {
         }
         if is_changed || is_loss_likely {
             self.progress
-                .discard_unreachable_values(|node| self.coordinator.is_reachable(&view, node));
+                .discard_unreachable_values(|node| self.coordinator.is_responsive(&view, node));
         }
     }
 
@@ -514,14 +520,18 @@ impl RunDriver {
             return;
         }
         self.split_run(is_provisional);
-        while let Some((worker, mut assignment)) = self.progress.poll_assignment() {
+        while !self.is_superseded
+            && let Some((worker, mut assignment)) = self.progress.poll_assignment()
+        {
             assignment.is_provisional = is_provisional;
             let context = self.progress.context().clone();
             let owner = RunOwner { node: self.coordinator.index, epoch: self.epoch };
             let request = Assign { run: self.id, owner, context, assignment };
-            let transport = self.coordinator.transport.clone();
+            let coordinator = self.coordinator.clone();
             self.spawn_event(async move {
-                let reply = transport.call(worker, request, CALL_TIMEOUT).await;
+                let call = coordinator.transport.call(worker, request, CALL_TIMEOUT);
+                let reply =
+                    coordinator.run_while_responsive(worker, call).await.and_then(Result::ok);
                 Event::AssignmentReply {
                     node: worker,
                     status: reply.unwrap_or(Err(Refusal::Unavailable)),
@@ -543,8 +553,13 @@ impl Drop for RunDriver {
         if self.coordinator.tasks.is_shut_down() {
             return;
         }
+        let (run, epoch) = (self.id, self.epoch);
+        // The successor adopts the other workers. It has taken this node for lost.
+        if self.has_later_root() {
+            self.coordinator.close_channel(run, epoch);
+            return self.coordinator.transport.send(self.coordinator.index, EndRun { run, epoch });
+        }
         if !self.is_held {
-            let (run, epoch) = (self.id, self.epoch);
             self.coordinator.close_channel(run, epoch);
             self.coordinator.transport.multicast(&self.list_workers(), EndRun { run, epoch });
         }

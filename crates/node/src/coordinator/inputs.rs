@@ -1,7 +1,7 @@
 //! Finds what a run starts from: recorded outcomes, and the holders of stored objects.
 
-use super::Coordinator;
 use super::driver::{Event, RunDriver};
+use super::{Coordinator, Takeover};
 use crate::billing::{Ownership, Payments};
 use crate::rpc::partitions::LocatedInputs;
 use crate::services::PendingParts;
@@ -121,7 +121,7 @@ impl Coordinator {
         is_needed: impl Fn(StepIndex) -> bool,
     ) {
         let lookups = self.start_lookups(progress.context(), progress.hashes(), is_needed);
-        self.apply_lookups(progress, lookups).await;
+        self.apply_lookups(progress, lookups, None).await;
     }
 
     /// The first half of [`Self::load_records`]. The lookups proceed in the background.
@@ -192,10 +192,12 @@ impl Coordinator {
         &self,
         progress: &mut Progress,
         lookups: PendingParts<RecordSummary>,
+        takeover: Option<&mut Takeover>,
     ) {
         let parts = join_all(lookups).await;
         let has_faults = self.control.subscribe_faults().borrow().count() > 0;
-        self.run_in_place(parts.iter().map(Vec::len).sum(), || {
+        let replayed_count = takeover.as_ref().map_or(0, |_| progress.graph().step_count());
+        self.run_in_place(replayed_count.max(parts.iter().map(Vec::len).sum()), || {
             let mut records = Vec::with_capacity(parts.iter().map(Vec::len).sum());
             records.extend(
                 parts.iter().flatten().map(|(step, record)| (*step, record.is_paid, record)),
@@ -207,6 +209,10 @@ impl Coordinator {
                     // A nested run must name every key beneath its thunks, so it prunes none.
                     _ => progress.lift_limits(*step),
                 }
+            }
+            // An unpaid record is a hit only once the step's demands have settled.
+            if let Some(takeover) = takeover {
+                takeover.apply_reports(progress);
             }
             for (step, _, record) in records {
                 progress.apply_record(step, record, has_faults);

@@ -9,10 +9,12 @@ mod lazy_limits;
 mod nested;
 mod partitions;
 mod persistence;
+mod probes;
 mod records;
 mod sampling;
 mod selections;
 mod settlement;
+mod takeover;
 mod thunk_samples;
 
 pub(crate) use driver::{RunDriver, RunGoal};
@@ -20,10 +22,12 @@ pub(crate) use lazy_limits::ThunkLimits;
 pub(crate) use nested::{Evaluated, NestedRequest, ThunkCache};
 pub(crate) use partitions::{PartitionFailure, PendingManifest};
 pub(crate) use sampling::ABANDONMENT_CHECK_INTERVAL;
+pub(crate) use takeover::Takeover;
 
 use crate::billing::Billing;
 use crate::component::{Component, deref_to_services};
 use crate::faults::FaultLog;
+use crate::rpc::takeover::Probe;
 use crate::rpc::{DelegateRecords, Persist};
 use crate::services::Services;
 use crate::storage::Storage;
@@ -44,6 +48,7 @@ pub(crate) struct CoordinatorParts {
     pub billing: Billing,
     pub fault_log: FaultLog,
     channels: channels::RunChannels,
+    probes: probes::Probes,
     owned_partitions: partitions::OwnedPartitions,
     /// Each run that leaves this node no time for steps has a clone.
     dedication: Arc<()>,
@@ -68,6 +73,7 @@ impl Coordinator {
             billing: billing.clone(),
             fault_log: fault_log.clone(),
             channels: Default::default(),
+            probes: Default::default(),
             owned_partitions: Default::default(),
             dedication: Arc::default(),
             samples: RunningSamples::default(),
@@ -86,6 +92,7 @@ impl Coordinator {
     fn register_handlers(&self) {
         self.register_sample_handler();
         self.register_channel_handlers();
+        self.register(|_, _, Probe| async {});
         self.register_partition_handlers();
         self.register(|coordinator, _, DelegateRecords(records)| async move {
             coordinator.write_delegated_records(records).await
@@ -97,7 +104,7 @@ impl Coordinator {
 
     fn list_workers(&self, view: &ClusterView) -> Vec<WorkerCapacity> {
         (view.members().iter())
-            .filter(|member| member.can_execute() && self.is_reachable(view, member.index))
+            .filter(|member| member.can_execute() && self.is_responsive(view, member.index))
             .map(|member| WorkerCapacity { node: member.index, slot_count: member.slot_count })
             .collect()
     }

@@ -12,7 +12,8 @@ use hashfold_model::{
 };
 use hashfold_replication::TransferMeter;
 use hashfold_scheduler::{
-    AbortReason, Charge, Progress, RetryReason, RunContext, Spending, StepError, StepResolution,
+    AbortReason, Charge, Payer, Progress, RetryReason, RunContext, Spending, StepError,
+    StepResolution,
 };
 use parking_lot::Mutex;
 use std::sync::Arc;
@@ -199,6 +200,12 @@ impl Coordinator {
         Ok(locations)
     }
 
+    /// A budget must stop a recursion that began under an earlier root. Such a job has one partition.
+    fn find_payer_node(&self, context: &RunContext, payer: Payer) -> NodeIndex {
+        let entry = context.budget.and_then(|_| self.control.find_unfinished_job(context.job));
+        entry.map_or(payer.owner, |entry| entry.coordinator)
+    }
+
     pub(crate) async fn evaluate_thunks(&self, request: NestedRequest) -> Result<Evaluated, Stop> {
         let (thunks, graph_memory) = self.load_reserved_closure(&request).await?;
         let queue_bytes = QUEUED_APPLICATION_BYTES * thunks.len() as u64;
@@ -242,10 +249,10 @@ impl Coordinator {
             {
                 let report =
                     ReportSpending { payer: payer.ticket, spending: std::mem::take(&mut spending) };
-                let transport = self.transport.clone();
-                self.tasks.spawn(async move {
-                    drop(transport.call(payer.owner, report, CALL_TIMEOUT).await)
-                });
+                let (transport, owner) =
+                    (self.transport.clone(), self.find_payer_node(&request.context, payer));
+                self.tasks
+                    .spawn(async move { drop(transport.call(owner, report, CALL_TIMEOUT).await) });
             }
             progress.find_final_abort().is_some()
                 || progress.find_irreplaceable_object().is_some()
@@ -288,7 +295,11 @@ impl Coordinator {
             || spending.aborted_price > 0;
         if let Some(payer) = request.context.payer.filter(|_| is_due) {
             let report = ReportSpending { payer: payer.ticket, spending: spending.clone() };
-            if let Ok(true) = self.transport.call(payer.owner, report, CALL_TIMEOUT).await {
+            if let Ok(true) = self
+                .transport
+                .call(self.find_payer_node(&request.context, payer), report, CALL_TIMEOUT)
+                .await
+            {
                 return result;
             }
         }

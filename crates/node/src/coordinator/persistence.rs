@@ -143,7 +143,7 @@ impl RunDriver {
         let view = self.coordinator.view.borrow();
         let holders = self.progress.find_value(step).map_or(&[][..], |value| &value.holders);
         let is_usable =
-            |n: &NodeIndex| Some(*n) != failed_node && self.coordinator.is_reachable(&view, *n);
+            |n: &NodeIndex| Some(*n) != failed_node && self.coordinator.is_responsive(&view, *n);
         let holder = holders.iter().copied().find(is_usable).unwrap_or(self.coordinator.index);
         self.persistence.waiting.entry(holder).or_default().push(step);
     }

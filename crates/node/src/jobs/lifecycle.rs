@@ -17,7 +17,8 @@ use hashfold_control::{
 };
 use hashfold_model::{Graph, Hash, Outcome};
 use hashfold_scheduler::{Bill, Progress, RunContext, StepResolution};
-use std::{sync::Arc, time::Duration};
+use std::sync::{Arc, atomic::Ordering};
+use std::time::Duration;
 use tokio::time::Instant;
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -152,7 +153,7 @@ impl Jobs {
         }
     }
 
-    /// Takes the plan that this node made at submission, or rebuilds one from the records.
+    /// Takes the plan that this node made at submission, or rebuilds one from workers and records.
     /// Returns `None` if the description is lost.
     async fn obtain_prepared_job(
         &self,
@@ -178,10 +179,18 @@ impl Jobs {
                 RunContext { is_resumed: true, requires_whole_costs, marker_seed, ..context };
             let preparing = async {
                 let (graph, memory) = self.load_resumed_graph(entry, live).await?;
-                let description = self.storage.hash_description(graph).await;
+                let adopting = async {
+                    match entry.epoch == 0 || live.has_taken_over.swap(true, Ordering::Relaxed) {
+                        true => self.coordinator.create_empty_takeover(entry.epoch),
+                        false => self.coordinator.adopt_job(&context, entry.epoch).await,
+                    }
+                };
+                let (takeover, description) =
+                    tokio::join!(biased; adopting, self.storage.hash_description(graph));
                 let authorization = Authorization::NeededObjects;
-                let (mut driver, _) =
-                    self.prepare_job(description, context, None, authorization).await?;
+                let (mut driver, _) = self
+                    .prepare_job(description, context, None, Some(takeover), authorization)
+                    .await?;
                 // One node can finish a job whose owners keep failing, or cannot reach one another.
                 driver.may_split &= entry.epoch < FIRST_DELAYED_EPOCH;
                 Ok(PreparedJob { driver, start_time, verified_trees: None, memory })

@@ -2,7 +2,7 @@
 
 use super::Jobs;
 use super::bases::Base;
-use crate::coordinator::{RunDriver, RunGoal};
+use crate::coordinator::{RunDriver, RunGoal, Takeover};
 use crate::storage::{Description, UnconfirmedInputs, check_input_statuses};
 use crate::types::{JobError, list_needed_objects, list_outputs, list_stored_objects};
 use hashfold_control::Lookup;
@@ -77,6 +77,7 @@ impl Jobs {
         description: Description,
         context: RunContext,
         base: Option<(Arc<Base>, StepOrigins)>,
+        mut takeover: Option<Takeover>,
         authorization: Authorization,
     ) -> Result<(RunDriver, LocatedInputs), JobError> {
         let RunContext { job, tenant, is_resumed, executes_twice, .. } = context;
@@ -86,13 +87,20 @@ impl Jobs {
         let Description { graph, hashes } = description;
         let outputs = list_outputs(&graph);
         let keys: Vec<Hash> = outputs.iter().map(|step| hashes[*step as usize]).collect();
-        let publications = self.fault_log.read_trusted_publications(tenant, &keys)?;
+        let mut publications = self.fault_log.read_trusted_publications(tenant, &keys)?;
+        let is_remote = |step| takeover.as_ref().is_some_and(|takeover| takeover.is_remote(step));
+        // An owner continues without the publications that have followed its start.
+        for (_, publication) in
+            outputs.iter().zip(&mut publications).filter(|(step, _)| is_remote(**step))
+        {
+            *publication = Lookup::NotFound;
+        }
         let inheritance = (base.as_ref().zip(origins))
             .and_then(|(base, origins)| self.create_inheritance(base, origins, &context))
 .filter(|inheritance| !outputs.iter().zip(&publications).any(|(step, publication)| {
  // Only lost records let this happen without a fault, and the publication is final (I3).
  matches!((publication, inheritance.find_value(*step)), (Lookup::Found(outcome), Some(value)) if outcome.get_value() != Some(value)) }));
-        let Pruning { is_needed, is_covered } = self.run_in_place(graph.step_count(), || {
+        let Pruning { mut is_needed, is_covered } = self.run_in_place(graph.step_count(), || {
             Pruning::new(
                 &graph,
                 outputs.iter().zip(&publications),
@@ -100,12 +108,17 @@ impl Jobs {
                 executes_twice,
             )
         });
+        let is_adopted = takeover.as_ref().map_or_else(Vec::new, |takeover| {
+            (0..).zip(&mut is_needed).for_each(|(step, is_needed)| *is_needed &= !is_remote(step));
+            takeover.mark_known_steps(graph.step_count())
+        });
+        let is_adopted = |step: StepIndex| is_adopted.get(step as usize) == Some(&true);
         tracing::debug!(%job, "pruned the graph");
 
         let lookups = match is_resumed {
-            true => {
-                self.coordinator.start_lookups(&context, &hashes, |step| is_needed[step as usize])
-            }
+            true => self.coordinator.start_lookups(&context, &hashes, |step| {
+                is_needed[step as usize] && !is_adopted(step)
+            }),
             false => self.coordinator.start_staged_lookups(&context, &graph, &hashes, &is_needed),
         };
         let locating = self.clone().locate_inputs(
@@ -134,7 +147,7 @@ impl Jobs {
             .filter(|(_, is_covered)| *is_covered)
             .for_each(|(step, _)| progress.apply_known_origin(step));
         tracing::debug!(%job, "created progress");
-        self.coordinator.apply_lookups(&mut progress, lookups).await;
+        self.coordinator.apply_lookups(&mut progress, lookups, takeover.as_mut()).await;
         tracing::debug!(%job, "looked up the steps");
         let stopping = || JobError::Unavailable("the node is stopping".into());
         let (locations, unconfirmed) = locating.await.ok_or_else(stopping)?;
@@ -142,16 +155,23 @@ impl Jobs {
             Err(_) if is_resumed => Vec::new(),
             result => result?,
         };
-        let is_inherited = |step| inheritance.as_ref().is_some_and(|i| i.has_value(step));
-        self.coordinator.resolve_stored_selections(&mut progress, is_inherited).await;
+        let is_resolved =
+            |step| is_adopted(step) || inheritance.as_ref().is_some_and(|i| i.has_value(step));
+        self.coordinator.resolve_stored_selections(&mut progress, is_resolved).await;
         tracing::debug!(%job, "located the inputs");
-        let mut driver = RunDriver::new(&self.coordinator, progress, RunGoal::Return);
+        let mut driver = match takeover {
+            Some(takeover) => takeover.into_driver(&self.coordinator, progress),
+            None => {
+                let mut driver = RunDriver::new(&self.coordinator, progress, RunGoal::Return);
+                driver.may_split = true;
+                driver
+            }
+        };
         if let Some((base, inheritance)) = base.zip(inheritance)
             && base.view_version == driver.get_confirmed_view_version()
         {
             driver.progress.inherit_durability(&inheritance);
         }
-        driver.may_split = true;
         driver.update_plan();
         tracing::debug!(%job, "planned the steps");
         Ok((driver, LocatedInputs { trees, unconfirmed }))

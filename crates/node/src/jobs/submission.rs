@@ -144,7 +144,7 @@ impl Jobs {
             };
             tracing::debug!(%job, "hashed the steps");
             let context = self.coordinator.create_context(tenant, job, &options);
-            self.prepare_job(description, context, base, authorization).await
+            self.prepare_job(description, context, base, None, authorization).await
         };
         let listing = self.run_detached(self.clone().list_checked_inputs(tenant, graph.clone()));
         let (prepared, inputs) = tokio::join!(biased; preparing, listing);

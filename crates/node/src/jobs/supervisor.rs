@@ -26,6 +26,8 @@ pub(super) struct LiveJob {
     epoch: u32,
     /// The job was this node's already when it started.
     pub is_from_earlier_process: bool,
+    /// A run of this epoch has asked for the steps of earlier ones.
+    pub has_taken_over: AtomicBool,
     pub backoff_end_time: OnceLock<Instant>,
     /// The job has ended, or has another coordinator.
     superseded: CancellationToken,

@@ -3,12 +3,15 @@
 
 use hashfold_model::{Hash, Location};
 use hashfold_scheduler::{
-    Acknowledgement, OwnerMessage, Partition, PartitionOutcomes, RunContext, RunId, RunOwner,
-    RunStatus, Seal,
+    Acknowledgement, Epoch, OwnerMessage, Partition, PartitionIndex, PartitionLayout,
+    PartitionOutcomes, RunContext, RunId, RunOwner, RunStatus, Seal,
 };
 use hashfold_transport::{Lane, Rpc};
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct PartitionSpec {
@@ -16,11 +19,28 @@ pub struct PartitionSpec {
     /// Indexed by partition, so the root is first.
     pub owners: Vec<RunOwner>,
     pub context: RunContext,
-    pub partition: Partition,
-    /// The root's entries so far, which the first plan needs.
-    pub first_messages: Vec<OwnerMessage>,
-    /// The job's `Start` may not be committed until the root's next request.
-    pub is_provisional: bool,
+    pub partition: Arc<Partition>,
+    /// A few owners keep it for the root's successor.
+    pub layout: Option<Arc<PartitionLayout>>,
+    pub start: PartitionStart,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum PartitionStart {
+    First {
+        /// The root's entries so far, which the first plan needs.
+        messages: Vec<OwnerMessage>,
+        /// The job's `Start` may not be committed until the root's next request.
+        is_provisional: bool,
+    },
+    /// Workers may have steps and reports from an earlier owner.
+    Takeover,
+}
+
+impl PartitionStart {
+    pub fn is_provisional(&self) -> bool {
+        matches!(self, Self::First { is_provisional: true, .. })
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -28,8 +48,11 @@ pub struct StartPartition(pub Arc<PartitionSpec>);
 define_rpc!(StartPartition, 480, (), Lane::Bulk);
 
 /// What the root asks of every owner.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Directive {
+    pub root_epoch: Epoch,
+    /// The owners that may have changed since the first `PartitionSpec`.
+    pub replaced_owners: BTreeMap<PartitionIndex, RunOwner>,
     /// Increases whenever the root stops or continues the partitions.
     pub sequence: u64,
     /// Every settled step must be executed a second time.
@@ -52,7 +75,7 @@ pub struct PartitionStatus {
     pub run: RunStatus,
     /// The partition's outputs and checks are complete, and its settled steps are recorded.
     pub is_complete: bool,
-    pub has_unreachable_peer: bool,
+    pub unreachable_peers: BTreeMap<PartitionIndex, RunOwner>,
     pub has_deep_recomputation: bool,
 }
 
@@ -84,7 +107,11 @@ define_rpc!(CollectOutcomes, 483, Option<PartitionOutcomes>, Lane::Bulk);
 
 /// If it is lost, the owner ends the partition when it next asks the root.
 #[derive(Serialize, Deserialize)]
-pub struct EndPartition(pub RunId);
+pub struct EndPartition {
+    pub run: RunId,
+    /// An owner that knows a later root ignores the message.
+    pub root_epoch: Epoch,
+}
 define_rpc!(EndPartition, 484, ());
 
 /// `run` is the receiver's.

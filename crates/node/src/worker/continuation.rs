@@ -97,7 +97,9 @@ impl Worker {
         destination: Option<Destination>,
     ) -> Evaluation {
         let (worker, run) = (self.clone(), task.run.clone());
-        let mut thunk_holders = run.context.thunk_holders.clone();
+        let later_holder = run.ownership.borrow().thunk_holder;
+        let mut thunk_holders = later_holder
+            .map_or_else(|| run.context.thunk_holders.clone(), |node| [node][..].into());
         thunk_holders.retain(|holder| *holder != self.index);
         thunk_holders.truncate(3);
         thunk_holders.insert(0, self.index);
@@ -107,6 +109,8 @@ impl Worker {
             context: RunContext {
                 depth: run.context.depth + 1,
                 thunk_holders,
+                lazy_limits: run.get_lazy_limits(),
+                is_resumed: run.context.is_resumed || later_holder.is_some(),
                 suspects: run.context.suspects.clone(),
                 requires_bytes: run.context.requires_bytes || task.requires_bytes,
                 marker_seed: match task.requires_bytes {

@@ -51,7 +51,7 @@ impl Worker {
     ) -> Result<(), Stop> {
         let run = &task.run;
         let is_received = continuation.has_received_thunk(task, &hash);
-        let Some(lazy_limits) = run.context.lazy_limits.filter(|_| is_received) else {
+        let Some(lazy_limits) = run.get_lazy_limits().filter(|_| is_received) else {
             return Ok(());
         };
         let table = self

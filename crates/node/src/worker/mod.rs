@@ -23,6 +23,7 @@ mod read_ahead;
 mod recording;
 mod releases;
 mod relocation;
+mod reporting;
 mod rereads;
 mod running;
 mod runs;
@@ -30,12 +31,14 @@ mod sharing;
 mod single_flight;
 mod slots;
 mod stalls;
+mod takeover;
 mod tree_cache;
 
 use crate::billing::Billing;
 use crate::component::{Component, deref_to_services};
 use crate::coordinator::Coordinator;
 use crate::faults::FaultLog;
+use crate::rpc::takeover::{AdoptRun, FindJobRuns};
 use crate::rpc::{
     Assign, Compile, Deliver, DeliverBulk, EndRun, ReleaseLoans, RequestSteps, SignalLoad,
     StopSteps,
@@ -53,7 +56,7 @@ use stalls::STALL_CHECK_INTERVAL;
 use std::sync::atomic::AtomicU32;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
-use tokio::sync::{Notify, mpsc};
+use tokio::sync::{Notify, Semaphore, mpsc};
 use tokio::time::{Instant, timeout_at};
 
 const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
@@ -159,6 +162,7 @@ pub struct WorkerParts {
     trees: tree_cache::TreeCache,
     evaluations: single_flight::RunningEvaluations,
     credits: deliveries::Credits,
+    report_budget: Arc<Semaphore>,
     group_batches: mpsc::UnboundedSender<group_writes::QueuedBatch>,
 }
 
@@ -224,6 +228,7 @@ impl Worker {
             trees: Default::default(),
             evaluations: Default::default(),
             credits: Default::default(),
+            report_budget: reporting::create_report_budget(options.graph_memory_bytes),
             group_batches,
         });
         worker.tasks.spawn(worker.clone().write_for_group(group_receiver));
@@ -294,7 +299,9 @@ impl Worker {
         });
         self.register(|worker, _, request| worker.lend_values(request));
         self.register(|worker, _, request| worker.queue_group_write(request));
-        self.register(|worker, _, message: EndRun| async move { worker.handle_run_end(message) });
+        self.register(|worker, _, EndRun { run, epoch }| async move { worker.end_run(run, epoch) });
+        self.register(|worker, _, FindJobRuns(job)| async move { worker.find_job_runs(job) });
+        self.register(|worker, _, request: AdoptRun| async move { worker.replay_run(request) });
         self.register(|worker, _, StopSteps(run)| async move { worker.cancel_steps(run) });
         self.register(|worker, _, request: Compile| worker.serve_code(request));
         self.register(|worker, _, request| worker.serve_precompilation(request));

@@ -1,10 +1,9 @@
-//! Records every finished execution (I6), and reports it once the record is acknowledged.
+//! Records every finished execution (I6), and builds its report once the record is acknowledged.
 
 use super::costs::{StepCosts, create_caller_cost};
 use super::deliveries::is_pushed;
 use super::execution::{Continuation, TailCall};
 use super::{Arrival, State, Task, Worker, WorkerRun};
-use crate::rpc::{CALL_TIMEOUT, ReportSteps};
 use crate::services::Hold;
 use futures::future::{FutureExt, OptionFuture, join_all};
 use hashfold_model::{
@@ -12,17 +11,15 @@ use hashfold_model::{
     Outcome, StepRecord, TenantId, Witness, rules,
 };
 use hashfold_scheduler::{
-    Binding, Charge, ExecutionMode, FinishedStep, ProducedValue, Report, RunId, StepReport,
-    StepResult, Ticket,
+    Binding, Charge, ExecutionMode, FinishedStep, ProducedValue, RunId, StepReport, StepResult,
+    Ticket,
 };
 use smallvec::smallvec;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-const RETRY_DELAY: Duration = Duration::from_millis(100);
 const SMALL_OUTPUT_BYTES: u64 = 16 << 10;
 /// The readers of a value count as its holders, so that it outlives its producer, if they are few.
 const MAX_LISTED_READER_COUNT: usize = 2;
-const REPORT_ATTEMPT_COUNT: usize = 3;
 /// A step may make a million tail calls. Only the records of its first and last ones have its log.
 const MAX_CALLER_DIAGNOSTIC_COUNT: usize = 64;
 
@@ -282,6 +279,12 @@ impl State {
         {
             finished.holders.extend(readers);
         }
+        if let Some(run) = self.queue.find_attachment(ticket.run)
+            && run.context.allows_takeover()
+            && completed.mode == ExecutionMode::First
+        {
+            run.report_log.lock().recording_steps.insert(ticket.step, completed.binding);
+        }
         self.add_to_batch(completed);
     }
 }
@@ -390,43 +393,5 @@ impl Worker {
             (ticket.run, StepReport { step: ticket.step, binding, result })
         };
         steps.into_iter().zip(conflicts).map(create_report).collect()
-    }
-
-    pub(super) fn start_reports(&self, reports: Vec<(RunId, StepReport)>) {
-        let mut runs: BTreeMap<RunId, Vec<StepReport>> = BTreeMap::new();
-        reports.into_iter().for_each(|(run, report)| runs.entry(run).or_default().push(report));
-        for (run, steps) in runs {
-            self.tasks.spawn(self.clone().report_steps(run, steps));
-        }
-    }
-
-    /// A worker that cannot report drops the run. The coordinator then sees a new session, and
-    /// assigns the steps again.
-    async fn report_steps(self, run: RunId, steps: Vec<StepReport>) {
-        let count = steps.len() as u32;
-        let (owner, status) = {
-            let mut state = self.state.lock();
-            (state.get_owner(run), state.get_status(run))
-        };
-        let Some(mut status) = status else { return };
-        status.active_count = status.active_count.saturating_sub(count);
-        let report = Arc::new(Report { steps, status });
-        for _ in 0..REPORT_ATTEMPT_COUNT {
-            let request = ReportSteps { run, report: report.clone() };
-            let call = self.transport.call(owner.node, request, CALL_TIMEOUT);
-            let start_time = tokio::time::Instant::now();
-            match call.await {
-                Ok(true) => {
-                    let queue = &mut self.state.lock().queue;
-                    if owner.node != self.index {
-                        queue.record_round_trip(start_time.elapsed());
-                    }
-                    return queue.acknowledge_reports(run, count);
-                }
-                Ok(false) => break,
-                Err(_) => tokio::time::sleep(RETRY_DELAY).await,
-            }
-        }
-        self.end_run(run);
     }
 }

@@ -1,11 +1,16 @@
 //! The runs in which this node takes part, from their first assignment to their end.
 
+use super::reporting::ReportLog;
+use super::takeover::Ownership;
 use super::{State, Worker};
 use crate::coordinator::ThunkCache;
-use crate::rpc::{Assign, CALL_TIMEOUT, EndRun, FindEndedRuns};
-use hashfold_model::{DiskId, NodeIndex};
+use crate::rpc::{Assign, CALL_TIMEOUT, FindEndedRuns};
+use hashfold_model::DiskId;
 use hashfold_replication::TransferMeter;
-use hashfold_scheduler::{Payer, Refusal, RunContext, RunId, RunOwner, Ticket, WorkerStatus};
+use hashfold_scheduler::{
+    Epoch, LazyLimits, Payer, Refusal, RunContext, RunId, RunOwner, Ticket, WorkerStatus,
+};
+use hashfold_transport::watch;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -21,7 +26,11 @@ const SILENCE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// What the steps of one run share on this node.
 pub(crate) struct WorkerRun {
     pub(super) context: RunContext,
-    owner: Mutex<RunOwner>,
+    /// Its owner changes only under the lock of `report_log`.
+    pub(super) ownership: watch::Sender<Ownership>,
+    pub(super) report_log: Mutex<ReportLog>,
+    /// The session's claims were written under this placement of records, or a later one.
+    pub(super) placement_log_index: u64,
     /// Differs from that of an earlier session of the same run.
     pub(super) serial: u64,
     pub(super) cancellation: CancellationToken,
@@ -45,7 +54,15 @@ pub(crate) struct WorkerJob {
 
 impl WorkerRun {
     pub(super) fn get_owner(&self) -> RunOwner {
-        *self.owner.lock()
+        self.ownership.borrow().owner
+    }
+
+    pub(super) fn get_lazy_limits(&self) -> Option<LazyLimits> {
+        let limits = self.context.lazy_limits?;
+        Some(LazyLimits {
+            holder: self.ownership.borrow().thunk_holder.unwrap_or(limits.holder),
+            ..limits
+        })
     }
 
     pub(super) fn create_payer(&self, ticket: Ticket) -> Payer {
@@ -67,6 +84,13 @@ impl State {
     pub(super) fn get_owner(&self, id: RunId) -> RunOwner {
         let origin = RunOwner { node: id.origin, epoch: 0 };
         self.queue.find_attachment(id).map_or(origin, |run| run.get_owner())
+    }
+
+    fn remove_run(&mut self, id: RunId) {
+        if let Some(run) = self.queue.remove_run(id) {
+            run.cancellation.cancel();
+            self.executions.interrupt_due_executions();
+        }
     }
 
     pub(super) fn get_status(&mut self, id: RunId) -> Option<WorkerStatus> {
@@ -95,7 +119,13 @@ impl Worker {
         if request.context.suspects.iter().any(is_local) {
             return Err(Refusal::Unavailable);
         }
-        self.take_assignment(request).ok_or(Refusal::Unavailable)
+        let (run, epoch) = (request.run, request.owner.epoch);
+        self.take_assignment(request).ok_or_else(|| {
+            match self.state.lock().get_owner(run).epoch > epoch {
+                true => Refusal::Superseded,
+                false => Refusal::Unavailable,
+            }
+        })
     }
 
     pub(super) fn take_assignment(&self, request: Assign) -> Option<WorkerStatus> {
@@ -104,7 +134,18 @@ impl Worker {
         let (arrivals, byte_count) = self.accept_values(id, &mut assignment.values);
         let (is_provisional, is_handover) =
             (assignment.is_provisional, assignment.has_more_steps.is_none());
+        let placement_log_index = self.control.get_placement_log_index();
         self.update_worker(|state| {
+            if let Some(known) = state.queue.find_attachment(id).map(|run| *run.ownership.borrow())
+                && (known.owner != owner || known.is_orphaned && !is_handover)
+            {
+                // The current owner assigns the steps of such a handover again.
+                if is_handover || owner.epoch < known.owner.epoch {
+                    return None;
+                }
+                // `owner` lacks reports of this session.
+                state.remove_run(id);
+            }
             let State { queue, jobs, .. } = state;
             queue.handle_assignment((id, context), assignment, arrivals, || {
                 let weak_job = jobs.entry((context.job, context.is_check)).or_default();
@@ -112,7 +153,9 @@ impl Worker {
                 *weak_job = Arc::downgrade(&job);
                 Arc::new(WorkerRun {
                     context: context.clone(),
-                    owner: Mutex::new(owner),
+                    ownership: watch::Sender::new(Ownership::new(owner)),
+                    report_log: Mutex::default(),
+                    placement_log_index,
                     serial: self.create_serial(),
                     cancellation: CancellationToken::new(),
                     confirmation: SetOnce::new(),
@@ -124,6 +167,12 @@ impl Worker {
             });
             if is_handover {
                 queue.add_transferred_bytes(id, byte_count);
+            } else if context.is_resumed && context.allows_takeover() {
+                // No task waits for this field.
+                queue.find_attachment(id)?.ownership.send_if_modified(|ownership| {
+                    ownership.thunk_holder = context.thunk_holders.first().copied();
+                    false
+                });
             }
             if !is_provisional {
                 queue.get_status(id)?.1.confirmation.set(()).ok();
@@ -132,57 +181,54 @@ impl Worker {
         })
     }
 
-    pub(super) fn handle_run_end(&self, EndRun { run, epoch }: EndRun) {
-        if self.state.lock().get_owner(run).epoch <= epoch {
-            self.end_run(run);
+    /// Does nothing if the run has an owner with a higher epoch than `max_epoch`.
+    pub(super) fn end_run(&self, id: RunId, max_epoch: Epoch) {
+        let remove_run = |state: &mut State| {
+            (state.get_owner(id).epoch <= max_epoch).then(|| state.remove_run(id))
+        };
+        if self.update_worker(remove_run).is_some() {
+            self.loans.end_run(id);
         }
     }
 
-    pub(super) fn end_run(&self, id: RunId) {
-        self.update_worker(|state| {
-            if let Some(run) = state.queue.remove_run(id) {
-                run.cancellation.cancel();
-                state.executions.interrupt_due_executions();
-            }
-        });
-        self.loans.end_run(id);
-    }
-
-    /// Follows the view, and drops the runs whose end this node was not told, or that it cannot serve.
+    /// Follows the view, and finds the runs that have lost their owner, or that this node cannot serve.
     pub(super) async fn remove_abandoned_runs(self) {
         let mut views = self.view.clone();
         loop {
             let view = self.get_view();
-            let (orphaned, silent) = self.update_worker(|state| {
+            let (runs, silent) = self.update_worker(|state| {
                 state.queue.set_peers(self.list_peers(&view));
                 state.jobs.retain(|_, job| job.strong_count() > 0);
                 if cfg!(debug_assertions) {
                     state.queue.check_invariants();
                 }
                 tracing::trace!("steps:\n{}", state.queue.describe_steps(20).join("\n"));
-                let is_cut_off = self.control.is_cut_off();
-                let orphaned = state
-                    .queue
-                    .list_runs()
-                    .filter(|run| is_cut_off || !view.is_up(state.get_owner(*run).node));
-                (orphaned.collect::<Vec<_>>(), state.queue.take_silent_runs(SILENCE_TIMEOUT))
+                let add_owner = |state: &State, run| (run, state.get_owner(run));
+                let runs = Vec::from_iter(state.queue.list_runs().map(|run| add_owner(state, run)));
+                let silent = state.queue.take_silent_runs(SILENCE_TIMEOUT).into_iter();
+                (runs, Vec::from_iter(silent.map(|run| add_owner(state, run))))
             });
-            orphaned.into_iter().for_each(|run| self.end_run(run));
-            let mut queries: BTreeMap<NodeIndex, Vec<RunId>> = BTreeMap::new();
-            silent.into_iter().for_each(|run| {
-                queries.entry(self.state.lock().get_owner(run).node).or_default().push(run)
-            });
-            for (coordinator, runs) in queries {
-                self.tasks.spawn(self.clone().remove_ended_runs(coordinator, runs));
+            let is_cut_off = self.control.is_cut_off();
+            for (run, owner) in runs {
+                if is_cut_off {
+                    self.end_run(run, owner.epoch);
+                } else if !view.is_up(owner.node) {
+                    self.orphan_run(run, owner);
+                }
+            }
+            let mut queries: BTreeMap<RunOwner, Vec<RunId>> = BTreeMap::new();
+            silent.into_iter().for_each(|(run, owner)| queries.entry(owner).or_default().push(run));
+            for (owner, runs) in queries {
+                self.tasks.spawn(self.clone().remove_ended_runs(owner, runs));
             }
             tokio::time::timeout(SILENCE_CHECK_INTERVAL, views.changed()).await.ok();
         }
     }
 
-    /// A coordinator that cannot be reached takes its steps back too.
-    async fn remove_ended_runs(self, coordinator: NodeIndex, runs: Vec<RunId>) {
+    /// An owner that cannot be reached takes its steps back too.
+    async fn remove_ended_runs(self, owner: RunOwner, runs: Vec<RunId>) {
         let reply =
-            self.transport.call(coordinator, FindEndedRuns(runs.clone()), CALL_TIMEOUT).await;
-        reply.unwrap_or(runs).into_iter().for_each(|run| self.end_run(run));
+            self.transport.call(owner.node, FindEndedRuns(runs.clone()), CALL_TIMEOUT).await;
+        reply.unwrap_or(runs).into_iter().for_each(|run| self.orphan_run(run, owner));
     }
 }

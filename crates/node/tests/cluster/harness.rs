@@ -267,23 +267,27 @@ impl Cluster {
         report
     }
 
-    fn create_evaluator(&self) -> Evaluator {
+    fn create_evaluator(&self, engine: Arc<dyn Engine>) -> Evaluator {
         let mut objects = Objects::default();
         for object in &self.objects {
             objects.insert_object(object.clone());
         }
-        Evaluator::new(ENGINE.clone(), objects, Default::default())
+        Evaluator::new(engine, objects, Default::default())
     }
 
     /// The price of the graph's distinct executions, according to the evaluator.
     pub fn compute_price(&self, lines: &[Value]) -> u64 {
-        let mut evaluator = self.create_evaluator();
+        self.compute_price_with_engine(lines, ENGINE.clone())
+    }
+
+    pub fn compute_price_with_engine(&self, lines: &[Value], engine: Arc<dyn Engine>) -> u64 {
+        let mut evaluator = self.create_evaluator(engine);
         evaluator.evaluate_graph(&parse_graph(lines));
         evaluator.statistics().price
     }
 
     pub fn assert_answers(&self, lines: &[Value], report: &JobReport) {
-        let evaluations = self.create_evaluator().evaluate_graph(&parse_graph(lines));
+        let evaluations = self.create_evaluator(ENGINE.clone()).evaluate_graph(&parse_graph(lines));
         assert_eq!(report.outputs.len(), evaluations.len());
         for (answer, (name, evaluation)) in report.outputs.iter().zip(evaluations) {
             match (evaluation.get_outcome(), &answer.status) {

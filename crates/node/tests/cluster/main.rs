@@ -42,6 +42,7 @@ mod stale_waits;
 mod static_graphs;
 mod suspension;
 mod sweep;
+mod takeover;
 mod timelines;
 mod tokens;
 mod unacknowledged_records;

@@ -10,7 +10,7 @@ pub type PartitionIndex = u8;
 pub const ROOT_PARTITION: PartitionIndex = 0;
 
 /// The partition of each global step.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PartitionMap(pub(crate) Vec<PartitionIndex>);
 
 impl PartitionMap {

@@ -3,7 +3,7 @@
 use super::dependencies::{Dependencies, Provenance, RecordSummary, StepError};
 use super::placement::Placement;
 use super::verification::Verification;
-use crate::{AbortReason, Charge, FinishedStep, Ledger, Spending};
+use crate::{AbortReason, BlockStatements, Charge, FinishedStep, Ledger, Spending};
 use hashfold_model::{Cost, Hash, Map, Operation, StepIndex};
 
 /// A step's events only append to `spending`. The driver passes that to the ledger in batches.
@@ -14,6 +14,8 @@ pub(super) struct Billing {
     /// Of each step's last execution that lacked memory. It counts if no worker can take the step.
     held_spending: Map<StepIndex, Spending>,
     ledger: Ledger,
+    /// Those of an earlier owner, for `open_ledger`.
+    pub adopted_blocks: Option<BlockStatements>,
     /// The settled steps that are paid for.
     paid_step_count: u64,
 }
@@ -27,7 +29,7 @@ impl Billing {
                 dependencies.topology.order().len().saturating_sub(self.paid_step_count as usize);
             self.ledger = Ledger::new(dependencies.context.budget, seed, 2 * unpaid_count);
             self.ledger.has_whole_costs = dependencies.context.requires_whole_costs;
-            self.ledger.open_blocks(dependencies.steps.len())
+            self.ledger.open_blocks(dependencies.steps.len(), self.adopted_blocks)
         });
     }
 

@@ -75,6 +75,15 @@ impl Boundary {
         self.imports.values().any(|import| import.is_unconfirmed)
     }
 
+    /// Whether a new owner has yet to answer for an import that its predecessor had closed.
+    pub fn awaits_successor(&self) -> bool {
+        !self.replaced_partitions.is_empty()
+            && self
+                .imports
+                .values()
+                .any(|import| import.is_unconfirmed && import.open_demand.is_some())
+    }
+
     /// Answers the demands for `step`, if it is an export. `create_entry` is told whether the
     /// importer's consumers were sent the value.
     fn notify_importers(

@@ -16,6 +16,7 @@ mod placement;
 mod reports;
 mod root;
 mod status;
+mod takeover;
 #[cfg(test)]
 mod tests;
 mod verification;
@@ -26,6 +27,7 @@ pub use dependencies::{
 pub use merging::PartitionOutcomes;
 pub use placement::{Lender, ValueRequests};
 pub use status::{Blocker, RunStatus};
+pub use takeover::{AdoptedWorker, PartitionLayout};
 pub use verification::CheckPurpose;
 pub(crate) use verification::Sampling;
 
@@ -114,6 +116,7 @@ impl Progress {
         self.dependencies.are_outputs_complete()
             && self.verification.is_empty()
             && !self.dependencies.has_open_demand()
+            && self.boundary.as_ref().is_none_or(|boundary| !boundary.awaits_successor())
             && self.find_job_seal().is_none_or(|seal| seal.is_finished)
     }
 

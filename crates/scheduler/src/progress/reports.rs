@@ -51,6 +51,11 @@ impl Progress {
                 );
             }
             _ if !is_assignee => {}
+            // The earlier owner may have received charges of its thunks, to which no record leads.
+            StepResult::Aborted(..) if self.placement.dispatcher.is_adopted(binding) => {
+                self.placement.dispatcher.unassign_step(step, Some(node));
+                self.placement.request_plan();
+            }
             StepResult::Aborted(abort, spending) => {
                 self.add_spending(step, spending);
                 self.dependencies.abort_step(step, abort);
@@ -77,7 +82,7 @@ impl Progress {
         }
     }
 
-    fn handle_finished_step(
+    pub(super) fn handle_finished_step(
         &mut self,
         (node, is_assignee): (NodeIndex, bool),
         step: StepIndex,

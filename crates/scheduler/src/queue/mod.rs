@@ -12,6 +12,7 @@ mod invariants;
 mod lookups;
 mod occupancy;
 mod steps;
+mod takeover;
 #[cfg(test)]
 mod tests;
 mod values;
@@ -36,6 +37,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::{cmp::Reverse, sync::Arc, time::Duration};
 pub use steps::{Completion, ProducedValue};
 use steps::{QueuedStep, Stage};
+pub use takeover::QueueSnapshot;
 pub use values::Arrival;
 use values::ValueTable;
 
@@ -167,7 +169,7 @@ struct Run<D: QueueData> {
     lazy_thunks: Map<StepIndex, Hash>,
     /// Further steps are on their way, so a value without a consumer here is still live.
     has_more_steps: bool,
-    /// The job has started, so its steps may leave this node.
+    /// The job has started and no takeover is under way, so its steps may leave this node.
     is_confirmed: bool,
     status: WorkerStatus,
     fetching_count: u32,

@@ -4,15 +4,19 @@
 //! execution. Each owner drives one partition of the others, exchanges entries with its peers, and
 //! returns a seal. Only the root proposes commands for the job.
 
+mod adoption;
 mod entries;
 mod inputs;
 mod outcomes;
 mod owner;
+mod registry;
+mod replacement;
 mod root;
 mod seals;
 
+pub(super) use adoption::AdoptedOwners;
 pub(crate) use outcomes::PendingManifest;
-pub(super) use owner::OwnedPartitions;
+pub(super) use registry::OwnedPartitions;
 pub(crate) use root::PartitionFailure;
 
 use super::Coordinator;
@@ -21,7 +25,7 @@ use crate::rpc::partitions::{LocateInputs, LocatedInputs, PartitionStatus};
 use hashfold_model::NodeIndex;
 use hashfold_scheduler::{Acknowledgement, Epoch, OwnerMessage, PartitionIndex, RunId, RunOwner};
 use hashfold_transport::Rpc;
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 use tokio::{sync::oneshot, time::Instant};
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -30,7 +34,7 @@ const UNREACHABLE_OWNER_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(crate) enum PartitionEvent {
     Entries(OwnerMessage, oneshot::Sender<Acknowledgement>),
-    EntriesReply(Result<Option<Acknowledgement>, OwnerUnreachable>),
+    EntriesReply((PartitionIndex, RunOwner), Result<Option<Acknowledgement>, OwnerUnreachable>),
     /// For the root: the reply to the poll with `sequence`, or `None` if the owner is lost.
     Status {
         partition: PartitionIndex,
@@ -50,13 +54,14 @@ pub(super) struct Partitions {
     /// The driver has begun a seal, and defers the workers' reports until the root continues the run.
     /// The entries between the owners therefore come to an end.
     is_stopped: bool,
-    has_unreachable_peer: bool,
+    /// Some may have been replaced since.
+    unreachable_peers: BTreeMap<PartitionIndex, RunOwner>,
     root: Option<root::Root>,
 }
 
 impl Partitions {
     fn new(owners: Vec<RunOwner>, root: Option<root::Root>) -> Box<Self> {
-        Box::new(Self { owners, is_stopped: false, has_unreachable_peer: false, root })
+        Box::new(Self { owners, is_stopped: false, unreachable_peers: BTreeMap::new(), root })
     }
 }
 
@@ -128,7 +133,7 @@ impl RunDriver {
                     reply.send(acknowledgement).ok();
                 }
             }
-            PartitionEvent::EntriesReply(reply) => self.handle_entries_reply(reply),
+            PartitionEvent::EntriesReply(peer, reply) => self.handle_entries_reply(peer, reply),
             PartitionEvent::Status { partition, sequence, status } => {
                 self.handle_partition_status(partition, sequence, status)
             }

@@ -3,7 +3,7 @@
 
 use super::root::TRANSFER_TIMEOUT;
 use crate::coordinator::driver::RunDriver;
-use crate::rpc::partitions::{CollectOutcomes, EndPartition};
+use crate::rpc::partitions::CollectOutcomes;
 use futures::future::{BoxFuture, FutureExt, Shared, ready};
 use futures::stream::{FuturesUnordered, StreamExt};
 use hashfold_scheduler::{Manifest, PartitionOutcomes, Progress};
@@ -39,12 +39,8 @@ impl RunDriver {
     /// the job then does, or `resume_sample`, since the job's note remains.
     pub(in crate::coordinator) fn end_partitions(&mut self) {
         let (coordinator, id) = (self.coordinator.clone(), self.id);
-        let (transport, owners) = (coordinator.transport.clone(), self.partitions().owners.clone());
-        let end_owners = move || {
-            for (partition, owner) in (0..=u8::MAX).zip(owners).skip(1) {
-                transport.send(owner.node, EndPartition(id.with_partition(partition)));
-            }
-        };
+        let (sender, owners) = (coordinator.clone(), self.partitions().owners.clone());
+        let end_owners = move || sender.end_owners(id, &owners);
         let manifest_sender = self.root_mut().manifest_sender.take();
         let needs_outcomes = manifest_sender.is_some() || self.progress.has_sampling();
         if self.progress.find_job_seal().is_none() || !needs_outcomes {

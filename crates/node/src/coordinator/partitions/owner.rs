@@ -1,39 +1,38 @@
 //! Drives one partition for as long as its root runs the job.
 
+use super::registry::Registration;
 use super::{Partitions, list_epochs};
 use crate::coordinator::Coordinator;
-use crate::coordinator::channels::RunChannel;
 use crate::coordinator::driver::{RunDriver, RunGoal, Turn};
 use crate::rpc::partitions::{
-    CollectOutcomes, Directive, EndPartition, PartitionSeal, PartitionSpec, PartitionStatus,
-    PollPartition, SealPartition, StartPartition,
+    CollectOutcomes, Directive, EndPartition, PartitionSeal, PartitionSpec, PartitionStart,
+    PartitionStatus, PollPartition, SealPartition, StartPartition,
 };
-use crate::rpc::{CALL_TIMEOUT, FindEndedRuns};
+use crate::rpc::takeover::AdoptOwners;
 use crate::services::STEP_STATE_BYTES;
-use hashfold_model::{Map, NodeIndex};
-use hashfold_scheduler::{PartitionOutcomes, Progress, ROOT_PARTITION, RunId, Seal};
-use parking_lot::Mutex;
+use hashfold_scheduler::{OwnerMessage, PartitionOutcomes, Progress, RunId, Seal};
 use std::{sync::Arc, time::Duration};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
-use tokio_util::sync::{CancellationToken, DropGuard};
 
 /// A poll is answered after this time, or when the partition becomes complete or incomplete.
 const STATUS_INTERVAL: Duration = Duration::from_millis(100);
-/// The owner asks this often whether the root still has the run, since `EndPartition` may be lost.
-const ROOT_CHECK_INTERVAL: Duration = Duration::from_secs(3);
 
-enum Request {
+pub(super) enum Request {
     Poll(PollPartition, oneshot::Sender<PartitionStatus>),
     Seal(SealPartition, oneshot::Sender<(Seal, PartitionSeal)>),
     Outcomes(oneshot::Sender<PartitionOutcomes>),
 }
 
-/// Removing an entry ends its partition.
-#[derive(Default)]
-pub(in crate::coordinator) struct OwnedPartitions(
-    Mutex<Map<RunId, (mpsc::UnboundedSender<Request>, DropGuard)>>,
-);
+impl Request {
+    pub fn find_directive(&self) -> Option<&Directive> {
+        match self {
+            Self::Poll(PollPartition { directive, .. }, _)
+            | Self::Seal(SealPartition { directive, .. }, _) => Some(directive),
+            Self::Outcomes(_) => None,
+        }
+    }
+}
 
 struct PendingPoll {
     was_complete: bool,
@@ -62,8 +61,11 @@ impl Coordinator {
         self.register(|coordinator, _, CollectOutcomes(run)| async move {
             coordinator.query_owner(run, Request::Outcomes).await
         });
-        self.register(|coordinator, _, EndPartition(run)| async move {
-            coordinator.owned_partitions.0.lock().remove(&run);
+        self.register(|coordinator, _, request: AdoptOwners| async move {
+            coordinator.owned_partitions.follow_root(request)
+        });
+        self.register(|coordinator, _, message: EndPartition| async move {
+            coordinator.owned_partitions.end_partition(message)
         });
     }
 
@@ -74,70 +76,73 @@ impl Coordinator {
         create_request: impl FnOnce(oneshot::Sender<T>) -> Request,
     ) -> Option<T> {
         let (sender, receiver) = oneshot::channel();
-        self.owned_partitions.0.lock().get(&run)?.0.send(create_request(sender)).ok()?;
+        self.owned_partitions.queue_request(run, create_request(sender));
         receiver.await.ok()
     }
 
     fn start_partition(&self, spec: PartitionSpec) {
-        let (run, mut partitions) = (spec.run, self.owned_partitions.0.lock());
-        if partitions.contains_key(&run) {
+        let Some(Registration { requests, root }) = self.owned_partitions.register_partition(&spec)
+        else {
             return;
-        }
-        let ((sender, requests), end) = (mpsc::unbounded_channel(), CancellationToken::new());
-        partitions.insert(run, (sender, end.clone().drop_guard()));
-        let (root, epoch) = (spec.owners[0].node, spec.owners[usize::from(run.partition)].epoch);
-        let (coordinator, channel) = (self.clone(), self.open_channel(run, epoch));
+        };
+        let (run, job, coordinator) = (spec.run, spec.context.job, self.clone());
+        let epoch = spec.owners[usize::from(run.partition)].epoch;
+        let suspect_count = spec.context.suspects.len();
         self.tasks.spawn(async move {
             // The root has admitted the job, so a partition waits for no memory.
             let size_bytes = STEP_STATE_BYTES * spec.partition.global_steps.len() as u64;
             let _memory = coordinator.try_reserve_graph((spec.context.tenant, 0), size_bytes);
-            let is_provisional = spec.is_provisional;
-            let driver = coordinator.create_partition_driver(spec, channel);
-            let mut owner = Owner { driver, directive: Directive::default(), polls: Vec::new() };
+            let serving = async {
+                let is_provisional = spec.start.is_provisional();
+                let driver = coordinator.create_partition_driver(spec).await;
+                let mut owner =
+                    Owner { driver, directive: Directive::default(), polls: Vec::new() };
+                owner.serve_root(requests, is_provisional).await
+            };
             tokio::select! {
                 biased;
-                () = end.cancelled() => {}
-                () = coordinator.wait_for_root_end(run, root) => {
-                    coordinator.owned_partitions.0.lock().remove(&run);
-                }
-                _ = owner.serve_root(requests, is_provisional) => {}
+                () = coordinator.wait_for_partition_end(run, (job, suspect_count), root) => {}
+                _ = serving => {}
             }
+            coordinator.owned_partitions.remove_partition(run, epoch);
         });
     }
 
-    fn create_partition_driver(&self, spec: PartitionSpec, channel: RunChannel) -> RunDriver {
-        let PartitionSpec { owners, context, partition, first_messages, .. } = spec;
+    async fn create_partition_driver(&self, spec: PartitionSpec) -> RunDriver {
+        let PartitionSpec { run, owners, context, partition, start, .. } = spec;
         tracing::debug!(job = %context.job, partition = partition.index, "received a partition");
-        let planning = (self.index, self.options.placement, self.create_serial());
-        let progress = self.run_in_place(partition.global_steps.len(), || {
-            let mut progress =
-                Progress::from_partition(partition, &list_epochs(&owners), context, planning);
-            first_messages.into_iter().for_each(|m| _ = progress.handle_owner_message(m));
-            progress
-        });
-        let mut driver = RunDriver::with_channel(self, progress, RunGoal::Return, channel);
+        let (epoch, step_count) =
+            (owners[usize::from(run.partition)].epoch, partition.global_steps.len());
+        let create_progress = |messages: Vec<OwnerMessage>| {
+            self.run_in_place(step_count, || {
+                let planning = (self.index, self.options.placement, self.create_serial());
+                let partition = Arc::unwrap_or_clone(partition);
+                let mut progress =
+                    Progress::from_partition(partition, &list_epochs(&owners), context, planning);
+                messages.into_iter().for_each(|message| _ = progress.handle_owner_message(message));
+                progress
+            })
+        };
+        let mut driver = match start {
+            PartitionStart::First { messages, .. } => {
+                let channel = self.open_channel(run, epoch);
+                RunDriver::with_channel(self, create_progress(messages), RunGoal::Return, channel)
+            }
+            PartitionStart::Takeover => {
+                let building = async { create_progress(Vec::new()) };
+                let (takeover, progress) =
+                    tokio::join!(biased; self.adopt_run(run, epoch), building);
+                self.resume_partition(takeover, progress).await
+            }
+        };
         driver.partitions = Some(Partitions::new(owners, None));
         driver.update_plan();
         driver
     }
-
-    /// It also returns once this node is cut off, and so cannot write records.
-    async fn wait_for_root_end(&self, run: RunId, root: NodeIndex) {
-        let create_request = || FindEndedRuns(vec![run.with_partition(ROOT_PARTITION)]);
-        while self
-            .control
-            .run_while_up(root, tokio::time::sleep(ROOT_CHECK_INTERVAL))
-            .await
-            .is_some()
-            && !self.control.is_cut_off()
-            && let Ok(ended_runs) = self.call_owner(root, create_request, CALL_TIMEOUT).await
-            && ended_runs.is_empty()
-        {}
-    }
 }
 
 impl Owner {
-    /// Returns when `requests` is closed.
+    /// Returns when `requests` is closed, or a worker knows a later owner.
     async fn serve_root(
         &mut self,
         mut requests: mpsc::UnboundedReceiver<Request>,
@@ -150,7 +155,7 @@ impl Owner {
             self.handle_request(request).await;
         }
         let mut events = Vec::new();
-        loop {
+        while !self.driver.is_superseded {
             let request = if self.driver.is_stopped() {
                 self.driver.serve_during(requests.recv()).await
             } else {
@@ -164,6 +169,7 @@ impl Owner {
             };
             self.handle_request(request?).await;
         }
+        None
     }
 
     async fn handle_request(&mut self, request: Request) {
@@ -175,7 +181,7 @@ impl Owner {
                 }
             }
             Request::Seal(request, reply) => {
-                if self.apply_directive(request.directive, true) {
+                if self.apply_directive(request.directive.clone(), true) {
                     reply.send(self.driver.seal_partition(&request).await).ok();
                 }
             }
@@ -189,7 +195,14 @@ impl Owner {
 
     /// Returns false if the root has sent a later directive, and so waits for no reply.
     fn apply_directive(&mut self, directive: Directive, is_seal: bool) -> bool {
-        if directive.sequence > self.directive.sequence {
+        if directive.root_epoch > self.directive.root_epoch {
+            self.directive = Directive::default();
+        }
+        let sequence = directive.sequence;
+        if sequence > self.directive.sequence {
+            for (partition, owner) in &directive.replaced_owners {
+                self.driver.set_owner(*partition, *owner);
+            }
             if directive.reconfirmation_count > self.directive.reconfirmation_count {
                 self.driver.progress.reconfirm_outputs();
             }
@@ -202,7 +215,7 @@ impl Owner {
             self.directive = directive;
             self.polls.clear();
         }
-        directive.sequence == self.directive.sequence
+        sequence == self.directive.sequence
     }
 
     fn answer_polls(&mut self, is_complete: bool) {
@@ -220,7 +233,7 @@ impl RunDriver {
         PartitionStatus {
             run: self.progress.compute_status(),
             is_complete,
-            has_unreachable_peer: self.partitions().has_unreachable_peer,
+            unreachable_peers: self.partitions().unreachable_peers.clone(),
             has_deep_recomputation: self.progress.has_deep_recomputation(),
         }
     }

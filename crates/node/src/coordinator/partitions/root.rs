@@ -5,22 +5,26 @@ use super::{PartitionEvent, Partitions};
 use crate::coordinator::driver::{Event, RunDriver};
 use crate::rpc::CALL_TIMEOUT;
 use crate::rpc::partitions::{
-    Directive, PartitionSpec, PartitionStatus, PollPartition, StartPartition,
+    Directive, PartitionSpec, PartitionStart, PartitionStatus, PollPartition, StartPartition,
 };
-use futures::future::{BoxFuture, FutureExt, Shared};
+use futures::future::{BoxFuture, FutureExt, Shared, ready};
 use hashfold_model::NodeIndex;
-use hashfold_scheduler::{Manifest, Partition, PartitionIndex, RunId, RunOwner};
+use hashfold_scheduler::{
+    Epoch, Manifest, Partition, PartitionIndex, PartitionLayout, ROOT_PARTITION, RunId, RunOwner,
+};
 use hashfold_transport::Rpc;
 use std::{sync::Arc, time::Duration};
 use tokio::sync::oneshot;
 
 /// A partition may have tens of megabytes, and the root sends all of them at once.
 pub(super) const TRANSFER_TIMEOUT: Duration = Duration::from_secs(60);
+/// The root's successor continues the partitions only if one of these owners survives.
+const LAYOUT_COPY_COUNT: PartitionIndex = 3;
 
 /// Why the job must be resumed from its records.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum PartitionFailure {
-    /// An owner has stopped, or cannot reach another one.
+    /// Too many owners have been lost, or one while the job was ending.
     LostOwner,
     /// Lost values depend on one another across many partitions, at a round trip for each.
     DeepRecomputation,
@@ -29,15 +33,30 @@ pub(crate) enum PartitionFailure {
 }
 
 pub(super) struct RemotePartition {
-    pub index: PartitionIndex,
+    /// Kept for the owner's successor.
+    pub description: Arc<Partition>,
     /// Yields whether the owner has received the partition.
     start: Shared<BoxFuture<'static, bool>>,
     /// As of its last reply to the current directive.
     is_complete: bool,
 }
 
+impl RemotePartition {
+    /// For an owner that an earlier root has started.
+    pub fn from_running(description: Partition) -> Self {
+        Self {
+            description: description.into(),
+            start: ready(true).boxed().shared(),
+            is_complete: false,
+        }
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Root {
+    layout: Arc<PartitionLayout>,
+    pub replacement_count: usize,
+    pub has_merged_answers: bool,
     /// From partition 1.
     pub remote_partitions: Vec<RemotePartition>,
     pub directive: Directive,
@@ -47,6 +66,16 @@ pub(super) struct Root {
     /// Of the accepted seals: the lowest claim baseline, and the lowest confirmed view.
     pub baseline_log_index: Option<u64>,
     pub confirmed_view_version: Option<u64>,
+}
+
+impl Root {
+    pub fn new(layout: Arc<PartitionLayout>, root_epoch: Epoch) -> Self {
+        Self {
+            layout,
+            directive: Directive { root_epoch, ..Directive::default() },
+            ..Self::default()
+        }
+    }
 }
 
 impl RunDriver {
@@ -91,15 +120,15 @@ impl RunDriver {
             let map = progress.create_partition_map(range_count);
             // A single owner would have all the work of the root.
             let count = Some(map.count_partitions()).filter(|count| *count > 2)?;
-            Some(progress.split_run(&map, &vec![epoch; count]))
+            Some((progress.split_run(&map, &vec![epoch; count]), progress.create_layout(map)))
         });
-        let Some(partitions) = partitions else { return };
+        let Some((partitions, layout)) = partitions else { return };
         tracing::trace!(target: "mechanism", "partitions");
         let nodes = partitions.iter().map(|partition| self.choose_owner(partition));
         let nodes = Vec::from_iter([self.coordinator.index].into_iter().chain(nodes));
         tracing::debug!(job = %self.progress.context().job, owners = ?nodes, "split the plan");
         let owners = nodes.into_iter().map(|node| RunOwner { node, epoch }).collect();
-        self.partitions = Some(Partitions::new(owners, Some(Root::default())));
+        self.partitions = Some(Partitions::new(owners, Some(Root::new(layout.into(), epoch))));
         self.start_partitions(partitions, is_provisional);
         if !is_provisional {
             self.continue_partitions();
@@ -119,8 +148,7 @@ impl RunDriver {
         let mut messages =
             Vec::from_iter(std::iter::from_fn(|| self.progress.poll_owner_message()));
         for partition in partitions {
-            let (index, owners) = (partition.index, self.partitions().owners.clone());
-            let (run, node) = (self.id.with_partition(index), owners[usize::from(index)].node);
+            let index = partition.index;
             // The memo hits that the partition reads. The owner applies them before any other message.
             let mut first_messages = Vec::new();
             while let Some(position) = messages.iter().position(|m| m.receiver.0 == index) {
@@ -129,22 +157,34 @@ impl RunDriver {
                 messages.extend(self.progress.poll_owner_message());
                 first_messages.push(message);
             }
-            let context = self.progress.context().clone();
-            let spec =
-                PartitionSpec { run, owners, context, partition, first_messages, is_provisional };
-            let (coordinator, spec) = (self.coordinator.clone(), Arc::new(spec));
-            let starting = self.coordinator.tasks.spawn_with_result(async move {
-                let create_request = || StartPartition(spec.clone());
-                coordinator.call_owner(node, create_request, TRANSFER_TIMEOUT).await.is_ok()
-            });
-            let start = starting.map(|result| result == Some(true)).boxed().shared();
-            let remote = RemotePartition { index, start, is_complete: false };
+            let start = PartitionStart::First { messages: first_messages, is_provisional };
+            let remote = self.start_owner(partition.into(), start);
             self.root_mut().remote_partitions.push(remote);
         }
     }
 
+    /// Sends the partition to its current owner.
+    pub(super) fn start_owner(
+        &self,
+        description: Arc<Partition>,
+        start: PartitionStart,
+    ) -> RemotePartition {
+        let (index, owners) = (description.index, self.partitions().owners.clone());
+        let (run, node) = (self.id.with_partition(index), owners[usize::from(index)].node);
+        let layout = (index <= LAYOUT_COPY_COUNT).then(|| self.root().layout.clone());
+        let (context, partition) = (self.progress.context().clone(), description.clone());
+        let spec = Arc::new(PartitionSpec { run, owners, context, partition, layout, start });
+        let coordinator = self.coordinator.clone();
+        let starting = self.coordinator.tasks.spawn_with_result(async move {
+            let create_request = || StartPartition(spec.clone());
+            coordinator.call_owner(node, create_request, TRANSFER_TIMEOUT).await.is_ok()
+        });
+        let start = starting.map(|result| result == Some(true)).boxed().shared();
+        RemotePartition { description, start, is_complete: false }
+    }
+
     pub(super) fn list_remote_partitions(&self) -> Vec<PartitionIndex> {
-        self.root().remote_partitions.iter().map(|remote| remote.index).collect()
+        self.root().remote_partitions.iter().map(|remote| remote.description.index).collect()
     }
 
     /// The future yields `None` if the owner is lost.
@@ -158,8 +198,12 @@ impl RunDriver {
         let node = self.partitions().owners[usize::from(partition)].node;
         let start = self.root().remote_partitions[usize::from(partition) - 1].start.clone();
         async move {
-            start.await.then_some(())?;
-            coordinator.call_owner(node, || create_request(run), timeout).await.ok()?
+            let call = coordinator.call_owner(node, move || create_request(run), timeout);
+            let call_after_start = async {
+                start.await.then_some(())?;
+                call.await.ok()?
+            };
+            coordinator.run_while_responsive(node, call_after_start).await?
         }
     }
 
@@ -188,8 +232,9 @@ impl RunDriver {
     }
 
     fn poll_partition(&self, partition: PartitionIndex, was_complete: bool) {
-        let directive @ Directive { sequence, .. } = self.root().directive;
-        let create_request = move |run| PollPartition { run, directive, was_complete };
+        let directive @ Directive { sequence, .. } = self.root().directive.clone();
+        let create_request =
+            move |run| PollPartition { run, directive: directive.clone(), was_complete };
         let call = self.call_partition(partition, create_request, CALL_TIMEOUT);
         self.spawn_event(call.map(move |status| {
             Event::Partition(PartitionEvent::Status { partition, sequence, status })
@@ -205,9 +250,20 @@ impl RunDriver {
         if sequence != self.root().directive.sequence {
             return;
         }
-        let Some(status) = status else { return self.fail_partitions(PartitionFailure::LostOwner) };
+        let (root, owner) =
+            (self.partitions().owners[0], self.partitions().owners[usize::from(partition)]);
+        let Some(mut status) = status else { return self.replace_lost_owner(partition, owner) };
         self.poll_partition(partition, status.is_complete);
+        let reported_peers = std::mem::take(&mut status.unreachable_peers);
+        let own_peers = std::mem::take(&mut self.partitions_mut().unreachable_peers);
         self.apply_partition_status(partition, status);
+        for (peer_partition, peer) in reported_peers.into_iter().chain(own_peers) {
+            if peer_partition != ROOT_PARTITION {
+                self.replace_lost_owner(peer_partition, peer);
+            } else if peer == root {
+                self.replace_lost_owner(partition, owner);
+            }
+        }
     }
 
     pub(super) fn apply_partition_status(
@@ -215,9 +271,7 @@ impl RunDriver {
         partition: PartitionIndex,
         status: PartitionStatus,
     ) {
-        if status.has_unreachable_peer {
-            self.fail_partitions(PartitionFailure::LostOwner);
-        } else if status.run.lacks_cost {
+        if status.run.lacks_cost {
             self.fail_partitions(PartitionFailure::MissingCost);
         } else if status.has_deep_recomputation || self.progress.has_deep_recomputation() {
             self.fail_partitions(PartitionFailure::DeepRecomputation);

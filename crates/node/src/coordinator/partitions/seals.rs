@@ -12,6 +12,8 @@ use tokio::time::Instant;
 /// Entries and log entries that are in transit make a set of seals inconsistent for a moment.
 const RETRY_DELAY_INCREMENT: Duration = Duration::from_millis(5);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
+/// Once the retries have this delay, a stopped successor has sent every entry that it has.
+const UNCONFIRMED_IMPORT_DELAY: Duration = Duration::from_millis(50);
 
 /// Yields `None` as soon as one of `calls` does.
 pub(super) fn join_calls<T>(
@@ -41,11 +43,18 @@ impl RunDriver {
 
     async fn collect_seals(&mut self, includes_answers: bool) -> Option<u64> {
         let (mut shared_prefixes, mut delay) = (BTreeSet::new(), Duration::ZERO);
-        self.stop_partition();
         while !self.partition_failure.initialized() {
+            self.stop_partition();
             let replies = self.request_seals(includes_answers, &shared_prefixes);
-            let (remote_seals, replies): (Vec<_>, Vec<_>) =
-                self.serve_during(replies).await?.into_iter().unzip();
+            let replies = self.serve_during(replies).await;
+            let Some(replies) = replies.filter(|replies| !self.has_unreachable_owner(replies))
+            else {
+                // The polls find the owner, and replace it. A cancelled job must execute nothing.
+                includes_answers.then_some(())?;
+                self.drive(|_| false).await;
+                continue;
+            };
+            let (remote_seals, replies): (Vec<_>, Vec<_>) = replies.into_iter().unzip();
             for (partition, reply) in (1..=u8::MAX).zip(&replies) {
                 self.apply_partition_status(partition, reply.status.clone());
             }
@@ -59,6 +68,9 @@ impl RunDriver {
                 Err(SealRejection::MissingCost(_)) => {
                     self.fail_partitions(PartitionFailure::MissingCost)
                 }
+                Err(SealRejection::UnconfirmedImport(_)) if delay >= UNCONFIRMED_IMPORT_DELAY => {
+                    return None;
+                }
                 Err(rejection) => {
                     tracing::debug!(job = %self.progress.context().job, %rejection, "sealing again");
                     self.serve_during(tokio::time::sleep(delay)).await;
@@ -69,17 +81,23 @@ impl RunDriver {
         None
     }
 
+    fn has_unreachable_owner(&self, replies: &[(Seal, PartitionSeal)]) -> bool {
+        let reported_peers = replies.iter().flat_map(|(_, reply)| &reply.status.unreachable_peers);
+        let mut peers = reported_peers.chain(&self.partitions().unreachable_peers);
+        peers.any(|(index, owner)| self.partitions().owners[usize::from(*index)] == *owner)
+    }
+
     fn request_seals(
         &mut self,
         includes_answers: bool,
         shared_prefixes: &BTreeSet<u64>,
     ) -> impl Future<Output = Option<Vec<(Seal, PartitionSeal)>>> + use<> {
         self.advance_directive();
-        let directive = self.root().directive;
         let call_partition = |partition| {
+            let directive = self.root().directive.clone();
             let shared_prefixes = shared_prefixes.clone();
             let create_request = move |run| {
-                let shared_prefixes = shared_prefixes.clone();
+                let (directive, shared_prefixes) = (directive.clone(), shared_prefixes.clone());
                 SealPartition { run, directive, shared_prefixes, includes_answers }
             };
             self.call_partition(partition, create_request, TRANSFER_TIMEOUT)
@@ -88,6 +106,7 @@ impl RunDriver {
     }
 
     async fn accept_seals(&mut self, seal: JobSeal, replies: Vec<PartitionSeal>) -> Option<()> {
+        self.root_mut().has_merged_answers = true;
         // Announcing and arbitrating a fault needs its step's ancestors.
         if replies.iter().any(|reply| reply.has_faults) {
             let outcomes = join_calls(self.request_outcomes()).await?;

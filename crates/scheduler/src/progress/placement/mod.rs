@@ -10,6 +10,7 @@ mod retries;
 mod shipping;
 mod slow_workers;
 mod survey;
+mod takeover;
 
 pub use survey::{Lender, ValueRequests};
 
@@ -39,6 +40,8 @@ pub(super) struct Placement {
     wait_reasons: BTreeMap<StepIndex, WaitReason>,
     needs_replanning: bool,
     plan_count: u32,
+    /// A plan of this owner has ranked its steps.
+    has_ranks: bool,
 }
 
 impl Placement {
@@ -56,6 +59,7 @@ impl Placement {
             wait_reasons: BTreeMap::new(),
             needs_replanning: true,
             plan_count: 0,
+            has_ranks: false,
         }
     }
 

@@ -161,13 +161,14 @@ impl Placement {
         let Plan { nodes, ranks } = root_plan.unwrap_or_else(|| planner.plan_steps(&steps));
         let is_replanned = self.plan_count > 0;
         self.plan_count += 1;
+        let has_ranks = std::mem::replace(&mut self.has_ranks, true);
         if is_replanned {
             self.reroute_producers(dependencies, &steps);
         }
         let mut choices: Vec<(u32, StepIndex, NodeIndex)> = Vec::with_capacity(steps.len());
         for ((step, node), rank) in steps.into_iter().zip(nodes).zip(ranks) {
             // A later plan ranks only its own steps. One that had no rank is needed now, and has 0.
-            if !is_replanned {
+            if !has_ranks {
                 dependencies.steps[step].rank = rank;
             }
             let node = fixed_nodes.get(&step).copied().unwrap_or(node);

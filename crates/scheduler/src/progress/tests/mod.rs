@@ -8,6 +8,7 @@ mod misses;
 mod origins;
 mod partitions;
 mod sizes;
+mod takeover;
 mod worker_losses;
 
 use super::Progress;

@@ -1,0 +1,226 @@
+//! Takes over a run whose workers have continued without its owner (journal/takeover.md).
+
+use super::channels::RunChannel;
+use super::partitions::AdoptedOwners;
+use super::{Coordinator, RunDriver, RunGoal};
+use crate::rpc::takeover::{AdoptRun, FindJobRuns, FoundRun, Replay};
+use crate::rpc::{CALL_TIMEOUT, EndRun};
+use futures::stream::{FuturesUnordered, StreamExt};
+use hashfold_model::{JobId, NodeIndex, StepIndex, wire};
+use hashfold_scheduler::{
+    AdoptedWorker, Epoch, Progress, ROOT_PARTITION, RunContext, RunId, RunOwner, StepReport,
+    StepResult, compute_first_epoch,
+};
+use hashfold_transport::Rpc;
+use std::time::Duration;
+
+/// Bounds the duplicate work of a run that no successor takes over.
+const ORPHAN_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// What the workers of a run have replayed. Their later reports wait in `channel`.
+pub(crate) struct Takeover {
+    channel: RunChannel,
+    replays: Vec<(NodeIndex, Replay)>,
+    guard: ChannelGuard,
+    /// Set for the root of a partitioned run.
+    owners: Option<AdoptedOwners>,
+}
+
+/// Closes a channel that no driver has received.
+struct ChannelGuard(Option<(Coordinator, RunId, Epoch)>);
+
+impl Drop for ChannelGuard {
+    fn drop(&mut self) {
+        if let Some((coordinator, id, epoch)) = self.0.take() {
+            coordinator.close_channel(id, epoch);
+        }
+    }
+}
+
+impl Coordinator {
+    /// Sends `request` to every worker, and yields the replies as they arrive.
+    pub(super) fn call_workers<R: Rpc + Clone>(
+        &self,
+        request: R,
+    ) -> impl futures::Stream<Item = (NodeIndex, R::Reply)> + Unpin {
+        let call_worker = |node| {
+            let call = self.transport.call(node, request.clone(), CALL_TIMEOUT);
+            async move { Some((node, self.run_while_responsive(node, call).await?.ok()?)) }
+        };
+        let workers = self.list_workers(&self.get_view());
+        FuturesUnordered::from_iter(workers.iter().map(|worker| call_worker(worker.node)))
+            .filter_map(std::future::ready)
+    }
+
+    /// The root partition of a plan that workers still execute, and that the run of `context` may
+    /// continue under `epoch`. It ends the other runs that it finds.
+    async fn find_earlier_run(&self, context: &RunContext, epoch: Epoch) -> Option<RunId> {
+        let mut replies = self.call_workers(FindJobRuns(context.job));
+        while let Some((node, mut runs)) = replies.next().await {
+            runs.retain(|run| run.epoch < epoch);
+            let is_usable = |run: &&FoundRun| {
+                run.context.suspects == context.suspects && !run.context.requires_whole_costs
+            };
+            let latest = runs.iter().filter(is_usable).max_by_key(|run| (run.epoch, run.id));
+            let root_id = latest.map(|run| run.id.with_partition(ROOT_PARTITION));
+            for run in runs.iter().filter(|r| Some(r.id.with_partition(ROOT_PARTITION)) != root_id)
+            {
+                self.transport.send(node, EndRun { run: run.id, epoch: run.epoch });
+            }
+            if root_id.is_some() {
+                return root_id;
+            }
+        }
+        None
+    }
+
+    /// Makes this node the owner of `run`. A worker that does not reply drops the run at its next
+    /// assignment.
+    pub(super) async fn adopt_run(&self, run: RunId, epoch: Epoch) -> Takeover {
+        tracing::trace!(target: "mechanism", "takeover");
+        let takeover = self.create_takeover(run, epoch);
+        let owner = RunOwner { node: self.index, epoch };
+        let replies: Vec<_> = self.call_workers(AdoptRun { run, owner }).collect().await;
+        let replays = replies.into_iter().filter_map(|(node, replay)| Some((node, replay?)));
+        Takeover { replays: replays.collect(), ..takeover }
+    }
+
+    fn create_takeover(&self, run: RunId, epoch: Epoch) -> Takeover {
+        let guard = ChannelGuard(Some((self.clone(), run, epoch)));
+        Takeover {
+            channel: self.open_channel(run, epoch),
+            replays: Vec::new(),
+            guard,
+            owners: None,
+        }
+    }
+
+    /// For a root of `job_epoch` that starts from the records alone.
+    pub(crate) fn create_empty_takeover(&self, job_epoch: u32) -> Takeover {
+        self.create_takeover(self.create_run_id(), compute_first_epoch(job_epoch))
+    }
+
+    /// For the root of `job_epoch`, once. It adopts the workers and owners of an earlier root, if any.
+    pub(crate) async fn adopt_job(&self, context: &RunContext, job_epoch: u32) -> Takeover {
+        let epoch = compute_first_epoch(job_epoch);
+        let Some(run) = self.find_earlier_run(context, epoch).await else {
+            return self.create_empty_takeover(job_epoch);
+        };
+        let (takeover, owners) =
+            tokio::join!(biased; self.adopt_run(run, epoch), self.adopt_owners(run, epoch));
+        // A new split must not reuse the names of the earlier plan's partitions.
+        if owners.is_none() && takeover.replays.is_empty() {
+            return self.create_empty_takeover(job_epoch);
+        }
+        Takeover { owners, ..takeover }
+    }
+
+    /// For the successor of an owner. `progress` is that of a new partition.
+    pub(super) async fn resume_partition(
+        &self,
+        mut takeover: Takeover,
+        mut progress: Progress,
+    ) -> RunDriver {
+        let is_known = takeover.mark_known_steps(progress.graph().step_count());
+        let is_needed = |step| !is_known[step as usize] && !progress.is_import(step);
+        let lookups = self.start_lookups(progress.context(), progress.hashes(), is_needed);
+        self.apply_lookups(&mut progress, lookups, Some(&mut takeover)).await;
+        takeover.into_driver(self, progress)
+    }
+
+    /// Returns when a run of `job` that has lost its owner or root should stop waiting for a successor.
+    pub(crate) async fn wait_for_orphan_expiry(&self, job: JobId, suspect_count: usize) {
+        let wait_for_job_end = async {
+            let mut changes = self.control.subscribe_jobs();
+            while self.control.find_unfinished_job(job).is_some() && changes.changed().await.is_ok()
+            {
+            }
+        };
+        tokio::select! {
+            biased;
+            () = self.fault_log.wait_for_new_suspect(suspect_count) => {}
+            _ = tokio::time::timeout(ORPHAN_TIMEOUT, wait_for_job_end) => {}
+        }
+    }
+}
+
+impl RunDriver {
+    /// Whether the driver is a job's root, and the log has given the unfinished job to a later one.
+    pub(super) fn has_later_root(&self) -> bool {
+        let find_entry =
+            || self.coordinator.control.find_unfinished_job(self.progress.context().job);
+        self.goal == RunGoal::Return
+            && self.id.partition == ROOT_PARTITION
+            && find_entry().is_some_and(|entry| compute_first_epoch(entry.epoch) > self.epoch)
+    }
+}
+
+impl Takeover {
+    /// Whether the step belongs to the partition of another owner.
+    pub fn is_remote(&self, step: StepIndex) -> bool {
+        self.owners
+            .as_ref()
+            .is_some_and(|owners| owners.layout.map.get_partition(step) != ROOT_PARTITION)
+    }
+
+    /// For each step, whether another node has it or its report, so that it needs no lookup.
+    pub fn mark_known_steps(&self, step_count: usize) -> Vec<bool> {
+        let mut is_known =
+            Vec::from_iter((0..step_count as StepIndex).map(|step| self.is_remote(step)));
+        for (_, Replay { snapshot, reports, .. }) in &self.replays {
+            let unreported = snapshot.unreported_steps.iter().map(|(step, _)| step);
+            let reported = reports.iter().flat_map(|batch| &batch.steps);
+            unreported.chain(reported).for_each(|step| is_known[*step as usize] = true);
+        }
+        is_known
+    }
+
+    pub fn apply_reports(&mut self, progress: &mut Progress) {
+        for (node, replay) in &mut self.replays {
+            for batch in std::mem::take(&mut replay.reports) {
+                // The steps of an undecodable batch are planned again.
+                let reports: Vec<StepReport> = wire::decode(&batch.encoding).unwrap_or_default();
+                let mut steps = batch.steps.into_iter().peekable();
+                for report in reports {
+                    let is_retained = |step: &StepIndex| {
+                        *step == report.step && matches!(report.result, StepResult::Finished(_))
+                    };
+                    if steps.next_if(is_retained).is_some() {
+                        progress.apply_replayed_report(*node, report);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Call it after `apply_reports`.
+    pub fn into_driver(self, coordinator: &Coordinator, mut progress: Progress) -> RunDriver {
+        let Self { channel, replays, mut guard, owners } = self;
+        let blocks = replays.first().and_then(|(_, replay)| replay.block_statements);
+        let claim_bases = Vec::from_iter(
+            replays.iter().map(|(_, r)| (r.block_statements, r.placement_log_index)),
+        );
+        let describe_worker =
+            |(node, Replay { status, snapshot, .. })| AdoptedWorker { node, status, snapshot };
+        let workers = Vec::from_iter(replays.into_iter().map(describe_worker));
+        let step_count = progress.graph().step_count();
+        let partitions = coordinator.run_in_place(step_count, || {
+            let partitions = owners.as_ref().map(|owners| owners.split_run(&mut progress));
+            progress.adopt_steps(&workers, blocks);
+            partitions
+        });
+        let mut driver = RunDriver::with_channel(coordinator, progress, RunGoal::Return, channel);
+        guard.0 = None;
+        driver.may_split =
+            driver.id.partition == ROOT_PARTITION && workers.is_empty() && owners.is_none();
+        if let Some((owners, partitions)) = owners.zip(partitions) {
+            driver.resume_partitions(owners, partitions);
+        }
+        // After a change of the members, a rival may have claimed a key on other nodes than a worker.
+        let expected_basis = (blocks, coordinator.control.get_placement_log_index());
+        if claim_bases.iter().any(|basis| *basis != expected_basis) {
+            driver.progress.ledger_mut().withdraw_all_blocks();
+        }
+        driver
+    }
+}

@@ -1,0 +1,44 @@
+//! What a successor concludes from the snapshots of its workers.
+
+use super::*;
+use crate::{AdoptedWorker, QueueSnapshot};
+
+/// Node 1 still has the first of two steps, and has seen `max_binding`.
+fn adopt_first_step(max_binding: Binding) -> Progress {
+    let mut scenario = Scenario::default();
+    (0..2).for_each(|_| _ = scenario.add_step("sum", &[]));
+    let mut progress = scenario.start_run(0);
+    let unreported_steps = vec![(0, Binding::default().advance_by_assignment())];
+    let snapshot = QueueSnapshot { unreported_steps, awaited_steps: Vec::new(), max_binding };
+    let worker = AdoptedWorker { node: 1, status: WorkerStatus::default(), snapshot };
+    progress.adopt_steps(&[worker], None);
+    progress.set_workers(create_workers(2));
+    progress.update_plan();
+    progress
+}
+
+#[test]
+fn only_an_unmentioned_step_is_assigned_and_may_have_an_unreported_claim() {
+    let max_binding = Binding::default().advance_by_assignment().advance_by_assignment();
+    let mut progress = adopt_first_step(max_binding);
+    let assignments = std::iter::from_fn(|| progress.poll_assignment());
+    let steps = Vec::from_iter(assignments.flat_map(|(_, assignment)| assignment.steps));
+    assert_eq!(Vec::from_iter(steps.iter().map(|assigned| assigned.step)), [1]);
+    assert!(steps[0].binding > max_binding);
+    (0..2).for_each(|step| progress.report_execution(progress.get_assignee(step), step));
+    let dispatcher = &progress.placement.dispatcher;
+    assert_eq!([0, 1].map(|step| dispatcher.has_unreported_execution(step)), [false, true]);
+}
+
+#[test]
+fn aborted_step_of_an_earlier_owner_is_executed_once_more() {
+    let mut progress = adopt_first_step(Binding::default().advance_by_assignment());
+    for is_final in [false, true] {
+        let placement = progress.placement.dispatcher.get_placement(0);
+        let abort = AbortReason::ThunkMemory { node: 1, limit_bytes: 1 }.into();
+        let result = StepResult::Aborted(abort, Default::default());
+        progress.report_step(placement.worker.unwrap(), (0, placement.binding), result);
+        progress.update_plan();
+        assert_eq!(progress.find_abort().is_some(), is_final);
+    }
+}
