@@ -217,6 +217,13 @@ def test_single_path_is_not_a_list_of_characters(
     assert cluster.put_paths("data") == cluster.put_paths(["data"])
 
 
+def test_only_stored_objects_can_be_protected(cluster: hashfold.Client, tmp_path: Path) -> None:
+    (path := tmp_path / "data").write_text(str(tmp_path))
+    cluster.protect_objects(cluster.put_paths(path))
+    with pytest.raises(hashfold.InvalidInputError, match="unknown hash"):
+        cluster.protect_objects(["1" * 64])
+
+
 @pytest.mark.filterwarnings("ignore:.*fork")
 def test_forked_process_gets_an_error_instead_of_a_deadlock(cluster: hashfold.Client) -> None:
     def expect_error() -> None:

@@ -58,20 +58,21 @@ fn estimate_duration(size_bytes: u64, bytes_per_second: u64) -> Duration {
 }
 
 impl State {
-    /// Fails with `Deferred` unless this node should pack `unpacked_bytes` at once.
-    pub fn check_immediate_packing(&self, unpacked_bytes: u64) -> Result<()> {
-        if unpacked_bytes <= self.options.scale.max_immediate_packing_bytes as u64 {
-            return Ok(());
-        }
+    /// Whether one node should pack `size_bytes` at once.
+    pub fn is_packing_immediate(&self, size_bytes: u64) -> bool {
+        size_bytes <= self.options.scale.max_immediate_packing_bytes as u64
+    }
+
+    pub fn estimate_packing(&self, unpacked_bytes: u64) -> PackingEstimate {
         let duration = estimate_duration(unpacked_bytes, self.packing_rate.0.load(Relaxed));
-        Err(ArchiveError::Deferred(PackingEstimate { unpacked_bytes, duration }))
+        PackingEstimate { unpacked_bytes, duration }
     }
 
     /// Fails with `Deferred` unless the voters should verify all replicas of `size_bytes` at once.
     pub fn check_immediate_verification(&self, size_bytes: u64, voter_count: usize) -> Result<()> {
         let node_bytes = size_bytes / voter_count.max(REPLICA_COUNT) as u64 * REPLICA_COUNT as u64;
         let equivalent_bytes = node_bytes / VERIFICATION_SPEEDUP;
-        if equivalent_bytes <= self.options.scale.max_immediate_packing_bytes as u64 {
+        if self.is_packing_immediate(equivalent_bytes) {
             return Ok(());
         }
         let duration = estimate_duration(equivalent_bytes, INITIAL_PACKING_BYTES_PER_SECOND);

@@ -122,7 +122,7 @@ enum Pass {
     Later,
 }
 
-fn sum_weights(inputs: &[Input]) -> u64 {
+pub fn sum_weights(inputs: &[Input]) -> u64 {
     inputs.iter().map(Input::get_weight).fold(0, u64::saturating_add)
 }
 
@@ -184,11 +184,11 @@ impl State {
             unpacked = self.collect_packed(requirement, unpacked, Pass::First, collection).await?;
         }
         let (unpacked_bytes, started_at) = (sum_weights(&unpacked), Instant::now());
-        if options.is_deferrable {
-            self.check_immediate_packing(unpacked_bytes)?;
-        }
         if unpacked.is_empty() {
             return Ok(true);
+        }
+        if options.is_deferrable {
+            return Err(ArchiveError::Deferred(self.estimate_packing(unpacked_bytes)));
         }
         if unpacked_bytes <= BATCH_BYTES {
             self.pack_small_request(requirement, unpacked, options, collection).await?;

@@ -2,7 +2,7 @@
 
 use crate::coding::Piece;
 use crate::manifest::{Manifest, ShortHash, shorten_hash};
-use crate::packer::{Input, PackingOptions, Receipt};
+use crate::packer::{Input, PackingOptions, Receipt, sum_weights};
 use crate::requirement::Requirement;
 use crate::transfer::NewPack;
 use crate::{ArchiveError, PackingEstimate, Priority, Result, state::State};
@@ -22,7 +22,7 @@ use std::time::Duration;
 /// A packer that dies fails its call at once, so this bounds only a packer that is stuck.
 const PACKING_TIMEOUT: Duration = Duration::from_secs(600);
 const MAX_INLINE_MANIFEST_BYTES: usize = 2048;
-/// Each failed attempt excludes packers. After all holders, this node packs an object itself.
+/// Each failed attempt excludes packers. After all holders, another node packs an object.
 const ATTEMPT_COUNT: usize = REPLICA_COUNT + 2;
 pub const TREE_READ_CONCURRENCY: usize = 64;
 
@@ -92,6 +92,8 @@ impl State {
         for input in inputs {
             let holders = input.location.holders.iter().copied();
             let packer = select_node(&input.hash(), holders.filter(|n| candidates.contains(n)));
+            // Any node can read a striped blob, whose only listed holder may be down.
+            let packer = packer.or_else(|| select_node(&input.hash(), candidates.iter().copied()));
             groups
                 .entry(packer.unwrap_or(self.transport.get_local_index()))
                 .or_default()
@@ -345,7 +347,7 @@ impl State {
         &self,
         requirement: &Requirement,
         mut inputs: Vec<Input>,
-        options: PackingOptions,
+        mut options: PackingOptions,
     ) -> Result<Receipt> {
         let requirement = Arc::new(requirement.clone());
         self.initialize_horizon().await?;
@@ -353,6 +355,9 @@ impl State {
         let (mut failed_nodes, mut failed_attempt_count) = (Set::default(), 0);
         while failed_attempt_count < ATTEMPT_COUNT {
             let groups = self.group_by_packer(std::mem::take(&mut inputs), &failed_nodes);
+            // The packers of a deferrable request only estimate, so that either all pack or none does.
+            options.is_deferrable &=
+                groups.values().any(|g| !self.is_packing_immediate(sum_weights(g)));
             let requests = groups.iter().map(|(node, inputs)| {
                 let (requirement, inputs) = (requirement.clone(), inputs.clone());
                 (*node, PackObjects { requirement, inputs, options })
@@ -365,7 +370,10 @@ impl State {
                     Some(Ok(Some(part))) => receipt.merge(part),
                     Some(Ok(None)) => inputs.extend(group),
                     Some(Err(missing @ ArchiveError::Missing(_))) => return Err(missing),
-                    Some(Err(ArchiveError::Deferred(estimate))) => estimates.push(estimate),
+                    Some(Err(ArchiveError::Deferred(estimate))) => {
+                        estimates.push(estimate);
+                        inputs.extend(group);
+                    }
                     Some(Err(ArchiveError::Unavailable)) | None => {
                         failed_count += 1;
                         failed_nodes.insert(node);
@@ -373,7 +381,10 @@ impl State {
                     }
                 }
             }
-            if let Some(estimate) = estimates.into_iter().reduce(PackingEstimate::merge) {
+            options.is_deferrable &= estimates.is_empty();
+            if estimates.iter().any(|estimate| !self.is_packing_immediate(estimate.unpacked_bytes))
+                && let Some(estimate) = estimates.into_iter().reduce(PackingEstimate::merge)
+            {
                 return Err(ArchiveError::Deferred(estimate));
             }
             if inputs.is_empty() {

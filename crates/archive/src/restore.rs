@@ -46,7 +46,7 @@ pub struct RestorationCounts {
 
 pub struct Restorer {
     decode_permits: Semaphore,
-    /// Each is held during a restoration from its pack, and tells whether one has preceded.
+    /// Each is held while its pack is decoded, and tells whether a restoration has preceded.
     pack_locks: Mutex<Map<Hash, Arc<tokio::sync::Mutex<bool>>>>,
     /// The last packed manifest, since a job restores in several calls.
     manifest: Mutex<Option<(Hash, Arc<Vec<Listing>>)>>,
@@ -247,6 +247,8 @@ impl State {
                 return Box::pin(self.read_listings(&manifest)).await;
             }
         };
+        let lock = self.restorer.open_pack_lock(pack);
+        let _decoding = lock.lock().await;
         if let Some((_, listings)) =
             self.restorer.manifest.lock().clone().filter(|(h, _)| *h == hash)
         {

@@ -50,6 +50,42 @@ fn an_accepted_job_finishes_after_three_of_seven_nodes_are_destroyed() {
 }
 
 #[test]
+fn a_protected_upload_survives_the_destruction_of_three_of_seven_nodes() {
+    let cluster = Cluster::start(7);
+    let total_size = write_gated_graph(&cluster, "echo");
+    cluster.expect_success(&["upload", "--protect", "graph.jsonl", "-o", "stored.jsonl"]);
+    cluster.kill_nodes(&[4, 5, 6]);
+    (4..7).for_each(|index| cluster.wipe_node(index));
+
+    let output = cluster.expect_success(&["run", "stored.jsonl"]);
+    assert_eq!(cluster.get_result(&output.find_record("total")), total_size.to_string().as_bytes());
+}
+
+#[test]
+fn a_short_job_keeps_every_output_after_three_of_seven_nodes_are_destroyed() {
+    let cluster = Cluster::start(7);
+    let mut graph = GraphText::new();
+    cluster.workspace.write_file("large", generate_bytes(40_000_000, 0));
+    graph.add_line(json!({"name": "large", "file": "large"}));
+    graph.add_step("length", "length", &["large"]);
+    for index in 0..INPUT_COUNT {
+        graph.add_step(&format!("output-{index}"), &format!("echo {index}"), &[]);
+    }
+    graph.write_file(&cluster.workspace, "graph.jsonl");
+    let submission = cluster.run_on_node(3, &["submit", "graph.jsonl"]).expect_status(0);
+    let destroyed_nodes = [0, 3, 5];
+    cluster.kill_nodes(&destroyed_nodes);
+    destroyed_nodes.into_iter().for_each(|index| cluster.wipe_node(index));
+
+    let record = submission.get_last_record();
+    cluster.expect_success(&["wait", get_text(&record, "job"), "--output-directory", "results"]);
+    for index in 0..INPUT_COUNT {
+        let path = cluster.workspace.get_path(&format!("results/output-{index}"));
+        assert_eq!(std::fs::read_to_string(path).unwrap(), index.to_string());
+    }
+}
+
+#[test]
 fn new_and_wiped_nodes_become_voters_while_a_job_is_unfinished() {
     let cluster = Cluster::start(6);
     write_gated_graph(&cluster, "spin forever");

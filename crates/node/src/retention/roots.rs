@@ -183,7 +183,7 @@ impl Retention {
         let graph = match self.storage.load_any_job_graph(entry).await {
             // Its packs have the description, so a later attempt may restore it.
             Err(error)
-                if self.storage.has_live_packs(entry)
+                if self.storage.may_have_packed_description(entry).await
                     && !self.control.is_job_released(entry.spec.tenant, entry.id)? =>
             {
                 return Err(error);

@@ -20,6 +20,19 @@ impl Storage {
         coverage.filter(|coverage| find_output_epoch(coverage).is_some())
     }
 
+    /// The packs of a job's outputs lack a description that was lost before it ended.
+    pub(crate) async fn may_have_packed_description(&self, entry: &JobEntry) -> bool {
+        let Some(coverage) = self.find_output_packs(entry) else {
+            return self.has_live_packs(entry);
+        };
+        let hashes = Vec::from_iter(entry.spec.description.find_stored_hash());
+        !self
+            .archive
+            .find_covered_objects(coverage, &hashes)
+            .await
+            .is_ok_and(|found| found.is_empty())
+    }
+
     pub(crate) fn find_coverage(&self, job: JobId) -> Option<(TenantId, Coverage)> {
         let entry = self.control.get_job(job).ok()??;
         Some((entry.spec.tenant, entry.coverage?))

@@ -132,6 +132,7 @@ pub async fn repair_objects(state: &Arc<State>, router: Router, plan: &RepairPla
     });
     // Fewest copies first.
     for lost_copy_count in (0..REPLICA_COUNT).rev() {
+        pass.pacer.set_urgency(plan.has_data_loss || lost_copy_count == REPLICA_COUNT - 1);
         let mut scanner = ReplicaScanner::new();
         while let Some(mut page) = scanner.read_page(state).await {
             pass.pacer.reserve_bytes(state, page.len() as u64 * LISTING_COST_BYTES).await;
