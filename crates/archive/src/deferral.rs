@@ -18,6 +18,9 @@ const MIN_MEASURED_BYTES: u64 = 64 << 20;
 const VERIFICATION_SPEEDUP: u64 = 10;
 /// The round trips and syncs of a coverage.
 const FIXED_DURATION: Duration = Duration::from_millis(250);
+/// Asking every packer about its objects takes this long for each node of a busy cluster.
+const SURVEY_DURATION_PER_NODE: Duration = Duration::from_millis(5);
+const MAX_SURVEY_DURATION: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PackingEstimate {
@@ -61,6 +64,25 @@ impl State {
     /// Whether one node should pack `size_bytes` at once.
     pub fn is_packing_immediate(&self, size_bytes: u64) -> bool {
         size_bytes <= self.options.scale.max_immediate_packing_bytes as u64
+    }
+
+    pub fn estimate_survey_duration(&self) -> Duration {
+        MAX_SURVEY_DURATION.min(SURVEY_DURATION_PER_NODE * self.get_view().members().len() as u32)
+    }
+
+    /// Fails with `Deferred` if `object_count` objects like the median of `unpacked_sizes` are too many
+    /// to pack at once. The mean would let one large object defer a job for hours.
+    pub fn check_sample(&self, mut unpacked_sizes: Vec<u64>, object_count: usize) -> Result<()> {
+        unpacked_sizes.sort_unstable();
+        let median_bytes = unpacked_sizes.get(unpacked_sizes.len() / 2).copied().unwrap_or(0);
+        let unpacked_bytes = median_bytes.saturating_mul(object_count as u64);
+        let node_bytes =
+            unpacked_bytes / self.get_view().members().len().clamp(1, object_count) as u64;
+        if self.is_packing_immediate(node_bytes) {
+            return Ok(());
+        }
+        let duration = self.estimate_packing(node_bytes).duration + self.estimate_survey_duration();
+        Err(ArchiveError::Deferred(PackingEstimate { unpacked_bytes, duration }))
     }
 
     pub fn estimate_packing(&self, unpacked_bytes: u64) -> PackingEstimate {

@@ -157,6 +157,11 @@ impl Archive {
         self.state.delegate_coverage(request).await
     }
 
+    /// About how long [`Self::cover_job`] loads a busy cluster even if everything is packed.
+    pub fn estimate_survey_duration(&self) -> Duration {
+        self.state.estimate_survey_duration()
+    }
+
     /// Packs `roots` as [`Self::cover_job`] would, ahead of any job.
     pub async fn protect_objects(&self, tenant: TenantId, roots: Vec<Location>) -> Result<()> {
         self.state.protect_objects(tenant, roots).await

@@ -21,9 +21,13 @@ use std::time::Duration;
 
 /// A packer that dies fails its call at once, so this bounds only a packer that is stuck.
 const PACKING_TIMEOUT: Duration = Duration::from_secs(600);
+const SAMPLE_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_INLINE_MANIFEST_BYTES: usize = 2048;
 /// Each failed attempt excludes packers. After all holders, another node packs an object.
 const ATTEMPT_COUNT: usize = REPLICA_COUNT + 2;
+/// The objects of a large job from which its unpacked bytes are first estimated.
+const SAMPLE_COUNT: usize = 15;
+const MIN_SAMPLED_OBJECT_COUNT: usize = 128;
 pub const TREE_READ_CONCURRENCY: usize = 64;
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -106,6 +110,9 @@ impl State {
     /// node does that, because the coordinator is the job's bottleneck. Its knowledge of the voters
     /// may be stale, but the control log validates the coverage.
     pub async fn delegate_coverage(&self, request: CoverJob) -> Result<Coverage> {
+        if request.options.is_deferrable && request.hashes.len() >= MIN_SAMPLED_OBJECT_COUNT {
+            self.estimate_from_sample(&request).await?;
+        }
         let (local_index, leader) =
             (self.transport.get_local_index(), self.control.get_status().leader);
         let mut nodes = self.list_relays(local_index);
@@ -116,6 +123,36 @@ impl State {
         let node = nodes[self.delegation_count.fetch_add(1, Relaxed) % nodes.len()];
         let reply = self.call_node(node, request, 2 * PACKING_TIMEOUT).await;
         reply.unwrap_or(Err(ArchiveError::Unavailable))
+    }
+
+    /// Fails with `Deferred` if a few objects show that the job's inputs are mostly new and large.
+    /// That spares a short job a message to every node.
+    async fn estimate_from_sample(&self, request: &CoverJob) -> Result<()> {
+        let voters = self.control.get_voters();
+        let Some(requirement) = self.find_pack_requirement(&voters, &voters).map(Arc::new) else {
+            return Ok(());
+        };
+        let mut hashes = request.hashes.clone();
+        let (sample, ..) = hashes.select_nth_unstable(SAMPLE_COUNT);
+        let mut requests = Vec::new();
+        for location in self.replication.locate_objects(None, sample).await.into_iter().flatten() {
+            // A new tree may have only old entries, or share them with other trees.
+            if location.handle.kind != Kind::Blob {
+                continue;
+            }
+            let input = Input { length: location.handle.size, location };
+            for (node, inputs) in self.group_by_packer(vec![input], &Set::default()) {
+                let (requirement, options) = (requirement.clone(), request.options);
+                requests.push((node, PackObjects { requirement, inputs, options }));
+            }
+        }
+        let replies = self.call_nodes(requests, SAMPLE_TIMEOUT).await;
+        let mut sizes = Vec::from_iter(replies.into_iter().map(|reply| match reply {
+            Some(Err(ArchiveError::Deferred(estimate))) => estimate.unpacked_bytes,
+            _ => 0,
+        }));
+        sizes.resize(SAMPLE_COUNT, 0);
+        self.check_sample(sizes, request.hashes.len())
     }
 
     async fn cover_job(&self, request: CoverJob) -> Result<Coverage> {

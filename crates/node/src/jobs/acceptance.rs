@@ -16,6 +16,8 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 /// A job that nobody asks to have accepted may finish first, and then needs no pack.
 const ACCEPTANCE_DELAY: Duration = Duration::from_secs(3);
+/// Such a job also runs this many times as long as it takes to find out what is packed.
+const SURVEY_DEFERRAL_FACTOR: u32 = 8;
 /// Packing beside a job takes this many times as long, so it is deferred for longer too.
 const BACKGROUND_DEFERRAL_FACTOR: u32 = 4;
 /// An unreachable input that no output needs blocks the inputs' coverage, but not the outputs'.
@@ -94,7 +96,8 @@ impl Jobs {
         let accept_in_background = async {
             // The coverage of a resumed job may need renewal at once.
             if self.storage.find_coverage(entry.id).is_none() {
-                sleep(ACCEPTANCE_DELAY).await;
+                let survey_duration = self.archive.estimate_survey_duration();
+                sleep(ACCEPTANCE_DELAY.max(survey_duration * SURVEY_DEFERRAL_FACTOR)).await;
             }
             self.accept_repeatedly(entry, graph, acceptance, Priority::Background).await;
         };

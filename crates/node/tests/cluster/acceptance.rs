@@ -1,7 +1,7 @@
 //! Inputs are packed only for a job that outlasts their packing, and P4 holds either way.
 
 use crate::harness::{Cluster, TENANT, create_step, parse_graph};
-use crate::restoration::count_readable_objects;
+use crate::restoration::{count_readable_objects, sum_method_bytes};
 use hashfold_archive::find_output_epoch;
 use hashfold_control::JobEntry;
 use hashfold_model::{Answer, Hash, NodeIndex};
@@ -10,6 +10,7 @@ use serde_json::Value;
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
 
+const PACK_OBJECTS: u16 = 310;
 const INPUT_COUNT: usize = 300;
 const INPUT_BYTES: usize = 32 << 10;
 const TOTAL_INPUT_BYTES: u64 = (INPUT_COUNT * INPUT_BYTES) as u64;
@@ -83,6 +84,9 @@ async fn a_short_job_packs_only_its_outputs_which_survive_a_minority() {
         let entry = submit_until_accepted(&mut cluster, &lines).await;
         assert!(entry.end.is_some() && has_output_coverage(&entry));
         assert!(sum_fragment_bytes(&cluster) < TOTAL_INPUT_BYTES / 20);
+        // Both ends count about 55 bytes for each output. A survey of the inputs would double that.
+        let request_bytes = sum_method_bytes(&cluster, PACK_OBJECTS);
+        assert!(request_bytes < INPUT_COUNT as u64 * 150, "request_bytes = {request_bytes}");
         check_outputs_after_minority_loss(&mut cluster, &entry, &lines).await;
     }
 }

@@ -18,7 +18,7 @@ const INPUT_BYTES: usize = 8 << 10;
 const FIND_OBJECTS: u16 = 222;
 const RESTORE_OBJECTS: u16 = 320;
 
-fn sum_method_bytes(cluster: &Cluster, method: u16) -> u64 {
+pub fn sum_method_bytes(cluster: &Cluster, method: u16) -> u64 {
     let counts = cluster.nodes.values().flat_map(|node| node.transport().list_method_counts());
     counts.filter(|counts| counts.method == method).map(|counts| counts.bytes).sum()
 }
