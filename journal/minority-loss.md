@@ -38,6 +38,8 @@ after the change.
 
 ## Not done
 
+The first two were [built later](large-packs.md).
+
 | option | estimate | why not |
 | --- | --- | --- |
 | Decoding only the stripes of lost objects | 1.6 of 4.6 objects a pack: about 9 of the 20 s | It needs a new fragment format, and execution takes three times as long as restoring. |

@@ -80,7 +80,7 @@ fn a_short_job_keeps_every_output_after_three_of_seven_nodes_are_destroyed() {
     let record = submission.get_last_record();
     cluster.expect_success(&["wait", get_text(&record, "job"), "--output-directory", "results"]);
     for index in 0..INPUT_COUNT {
-        let path = cluster.workspace.get_path(&format!("results/output-{index}"));
+        let path = cluster.workspace.get_path(format!("results/output-{index}"));
         assert_eq!(std::fs::read_to_string(path).unwrap(), index.to_string());
     }
 }
