@@ -29,6 +29,18 @@ impl Progress {
         PartitionMap::from_plan(self.graph().step_count(), &self.list_planned_steps(), range_count)
     }
 
+    /// The most edges between different partitions of `map` on any path of the graph.
+    pub fn count_crossings(&self, map: &PartitionMap) -> u32 {
+        let mut counts = vec![0; self.graph().step_count()];
+        for step in 0..counts.len() as StepIndex {
+            let is_crossing = |input| map.get_partition(input) != map.get_partition(step);
+            let count_path = |input| counts[input as usize] + u32::from(is_crossing(input));
+            counts[step as usize] =
+                self.graph().iterate_demands(step).map(count_path).max().unwrap_or(0);
+        }
+        counts.into_iter().max().unwrap_or(0)
+    }
+
     /// A budget needs one order of all charges, and a nested run one list of its keys.
     fn is_splittable(&self) -> bool {
         let context = self.context();

@@ -16,6 +16,10 @@ use hashfold_transport::Rpc;
 use std::{sync::Arc, time::Duration};
 use tokio::sync::oneshot;
 
+/// Settlement takes a message between owners for each crossing of a path, one after another. A plan is
+/// split only if it has at most this many for each `ScaleOptions::min_partitioned_step_count` steps.
+const CROSSINGS_PER_MIN_STEP_COUNT: usize = 16;
+
 /// A partition may have tens of megabytes, and the root sends all of them at once.
 pub(super) const TRANSFER_TIMEOUT: Duration = Duration::from_secs(60);
 /// The root's successor continues the partitions only if one of these owners survives.
@@ -115,12 +119,16 @@ impl RunDriver {
             return;
         }
         let range_count = (self.progress.count_workers() as f64).sqrt().ceil() as u8;
+        let max_crossing_count = (step_count * CROSSINGS_PER_MIN_STEP_COUNT)
+            / self.coordinator.options.scale().min_partitioned_step_count.max(1);
         let (progress, epoch) = (&mut self.progress, self.epoch);
         let partitions = self.coordinator.run_in_place(step_count, || {
             let map = progress.create_partition_map(range_count);
             // A single owner would have all the work of the root.
             let count = Some(map.count_partitions()).filter(|count| *count > 2)?;
-            Some((progress.split_run(&map, &vec![epoch; count]), progress.create_layout(map)))
+            (progress.count_crossings(&map) as usize <= max_crossing_count).then(|| {
+                (progress.split_run(&map, &vec![epoch; count]), progress.create_layout(map))
+            })
         });
         let Some((partitions, layout)) = partitions else { return };
         tracing::trace!(target: "mechanism", "partitions");

@@ -59,6 +59,13 @@ fn run_with_a_budget_is_not_split() {
 }
 
 #[test]
+fn crossings_are_counted_along_a_path() {
+    let run = Workload::create_chain(6).plan_run();
+    assert_eq!(run.count_crossings(&PartitionMap(vec![1, 1, 1, 2, 2, 2])), 1);
+    assert_eq!(run.count_crossings(&PartitionMap(vec![1, 2, 1, 2, 1, 1])), 4);
+}
+
+#[test]
 fn values_cross_partitions_before_any_entry() {
     let mut cluster = start_chain(4);
     (0..4).for_each(|index| _ = cluster.drive_owner(index));
