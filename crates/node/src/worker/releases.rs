@@ -8,8 +8,11 @@ use hashfold_scheduler::{Loan, RunId};
 use std::{collections::BTreeMap, time::Duration};
 use tokio::sync::mpsc;
 
-/// Nothing waits for a release, so releases are collected for this long.
-const RELEASE_DELAY: Duration = Duration::from_millis(25);
+/// Nothing waits for a release, so releases are collected. More nodes mean more lenders, and so
+/// fewer releases for each message.
+const RELEASE_DELAY_PER_NODE: Duration = Duration::from_millis(1);
+const MIN_RELEASE_DELAY: Duration = Duration::from_millis(25);
+const MAX_RELEASE_DELAY: Duration = Duration::from_millis(250);
 
 impl Worker {
     pub(super) async fn send_releases(self, mut receiver: mpsc::UnboundedReceiver<Release>) {
@@ -33,7 +36,8 @@ impl Worker {
             for (lender, loans) in messages {
                 self.transport.send(lender, ReleaseLoans(loans));
             }
-            tokio::time::sleep(RELEASE_DELAY).await;
+            let delay = RELEASE_DELAY_PER_NODE * self.view.borrow().members().len() as u32;
+            tokio::time::sleep(delay.clamp(MIN_RELEASE_DELAY, MAX_RELEASE_DELAY)).await;
         }
     }
 }
