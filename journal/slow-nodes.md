@@ -64,3 +64,7 @@ that came too late, copies and hedged reads alone gave the disk case a ratio of 
 - **A pause of 2 s after a link's probe.** The first probe preceded most of the queue and passed, and the job took 3.05 s. The pause now starts at 50 ms.
 - **A reference of 30 s.** In one of three runs a slow disk was not named within 10 s. The likely cause is that the peers had been asked during a short delay
   of the shared disk. They are now asked again when the node's own delay begins.
+- **Two slow measurements of the CPU.** On 240 healthy one-core machines, an upload and several jobs caused 61 verdicts against CPUs and 4 against disks
+  within three minutes. Most were withdrawn after 8 to 20 s. The loop had counted the kernel's and the tunnel's work for the node's own packets as waiting,
+  and the two measurements could come from different jobs. A verdict now needs three consecutive ones, and a factor of 9 under traffic; one good measurement
+  ends it. A node that is 3 to 9 times slower under traffic is thus relieved only by copies and handovers. This has not been run on those machines.

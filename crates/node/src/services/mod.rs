@@ -2,6 +2,7 @@
 
 mod await_memory;
 mod connectivity;
+mod cpu_history;
 mod graph_memory;
 mod holds;
 mod logged_state;

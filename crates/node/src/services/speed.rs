@@ -4,6 +4,7 @@
 //! it works, is slow, or has a sign of being so, and the log changes only if the verdict does.
 
 use super::Services;
+use super::cpu_history::{CpuHistory, Measurement, weigh_traffic};
 use crate::logging::LogError;
 use crate::rpc::{GetSpeed, Speed};
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -25,8 +26,6 @@ const DISK_FACTORS: [u32; 2] = [8, 4];
 const READ_RATE_FACTOR: u64 = 8;
 const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 const RECOVERY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// A measurement takes about 15 ms of one core.
-const CPU_MEASUREMENT_LIFETIME: Duration = Duration::from_secs(4);
 const REFERENCE_LIFETIME: Duration = Duration::from_secs(30);
 const DELAYED_REFERENCE_LIFETIME: Duration = Duration::from_secs(5);
 /// A new outlier is compared with a reference of at most this age, since a load may have slowed all nodes.
@@ -51,8 +50,7 @@ pub(crate) struct SpeedSensors {
     disk: Arc<MeteredDisk>,
     check_signal: Arc<Notify>,
     is_link_slow: AtomicBool,
-    /// The latest two measurements of the CPU, newest first, and the time of the newest.
-    fuel_rates: Mutex<Option<([u64; 2], Instant)>>,
+    cpu_history: Mutex<Option<CpuHistory>>,
 }
 
 impl SpeedSensors {
@@ -62,7 +60,7 @@ impl SpeedSensors {
             disk,
             check_signal,
             is_link_slow: false.into(),
-            fuel_rates: Mutex::default(),
+            cpu_history: Mutex::default(),
         }
     }
 }
@@ -170,13 +168,11 @@ impl Services {
         reference: &mut Option<Reference>,
         logged: &BTreeSet<SlowResource>,
     ) -> BTreeSet<SlowResource> {
-        // One measurement changes no verdict.
-        let ([latest_rate, previous_rate], ()) =
-            tokio::join!(biased; self.measure_fuel_rates(), self.confirm_slow_read());
+        let (cpu, ()) = tokio::join!(biased; self.measure_cpu(), self.confirm_slow_read());
         let own = Speed {
             fuel_per_second: match logged.contains(&SlowResource::Cpu) {
-                true => latest_rate.min(previous_rate),
-                false => latest_rate.max(previous_rate),
+                true => cpu.latest.fuel_per_second,
+                false => cpu.compute_best_rate(),
             },
             read_delay: self.speed.disk.get_read_delays().compute_median(),
             sync_delay: self.speed.disk.get_sync_delays().compute_median(),
@@ -232,28 +228,31 @@ impl Services {
     /// An idle node's delays are old, so it syncs once more. A disk that the nodes share then makes
     /// none of them an outlier.
     pub(crate) async fn report_speed(self) -> Speed {
-        let ([fuel_per_second, _], ()) =
-            tokio::join!(biased; self.measure_fuel_rates(), self.replication.probe_local_disk());
+        let (cpu, ()) =
+            tokio::join!(biased; self.measure_cpu(), self.replication.probe_local_disk());
         let summarize = |delays: Delays| delays.compute_median().max(delays.get_latest());
         Speed {
-            fuel_per_second,
+            fuel_per_second: cpu.latest.fuel_per_second,
             read_delay: summarize(self.speed.disk.get_read_delays()),
             sync_delay: summarize(self.speed.disk.get_sync_delays()),
             read_bytes_per_second: self.replication.get_read_bytes_per_second(),
         }
     }
 
-    /// The latest two measurements, newest first. A missing one is `u64::MAX`.
-    async fn measure_fuel_rates(&self) -> [u64; 2] {
-        let mut cache = self.speed.fuel_rates.lock().await;
-        let previous_rate = match *cache {
-            Some((rates, time)) if time.elapsed() < CPU_MEASUREMENT_LIFETIME => return rates,
-            Some(([rate, _], _)) => rate,
-            None => u64::MAX,
-        };
-        let processor = self.options.processor.clone();
-        let rate = self.tasks.run_blocking(move || processor.measure_fuel_per_second()).await;
-        cache.insert(([rate, previous_rate], Instant::now())).0
+    async fn measure_cpu(&self) -> CpuHistory {
+        let mut history = self.speed.cpu_history.lock().await;
+        if let Some(current) = history.filter(CpuHistory::is_current) {
+            return current;
+        }
+        let read_traffic = || (Instant::now(), weigh_traffic(self.transport.get_traffic_counts()));
+        let (processor, start) = (self.options.processor.clone(), read_traffic());
+        let fuel_per_second =
+            self.tasks.run_blocking(move || processor.measure_fuel_per_second()).await;
+        let current = CpuHistory::new(
+            *history,
+            Measurement { fuel_per_second, traffic: [start, read_traffic()] },
+        );
+        *history.insert(current)
     }
 }
 
