@@ -93,6 +93,10 @@ fn draw_scale_options(seed: u64) -> ScaleOptions {
         *threshold = random.choose_value([low_value, *threshold, *threshold]);
     }
     scale.min_partitioned_step_count = random.choose_value([2, scale.min_partitioned_step_count]);
+    // It is below many round trips, so healthy nodes count as unresponsive.
+    let short_timeout = Duration::from_millis(8);
+    scale.probe_timeout =
+        random.choose_value([short_timeout, scale.probe_timeout / 4, scale.probe_timeout]);
     scale
 }
 
