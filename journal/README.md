@@ -29,6 +29,7 @@ Start with [the main design decisions](design.md). [Assumptions](assumptions.md)
 - [Placement by resources](placement-by-resources.md): advertised memory and disk, and what fills a disk.
 - [The parts of a run](progress-parts.md): splitting `Progress` by concern.
 - [Partitions of a run](partitions.md): imports, messages between owners, and seals.
+- [A worker's messages](worker-messages.md): subscriptions, homes of shards, and values across partitions.
 - [Typed aborts](typed-aborts.md): reasons instead of messages.
 - [Slow nodes](slow-nodes.md): copies, hedged reads and outliers.
 - [Small caches and faults](small-caches-and-faults.md): what each adds to a job, measured.
