@@ -105,9 +105,6 @@ First, with all owners as tasks of the root:
 
 Still missing in the scheduler:
 
-- **Routes across partitions.** A consumer learns of an imported value only after it has settled, from its own owner, and then fetches it.
-  Nothing keeps the value live meanwhile, so an eviction costs a recomputation. `Route` needs destinations with a run and a local step, and
-  `Export` and `Demand` the consumers' homes. Until then, do not split graphs such as `stencil`, with a crossing on every level.
 - A later plan of an owner uses all workers, not its range. So does the first one if a single home is unavailable.
 - A key that two partitions waive counts twice in the waived totals, though not in the price.
 - A seal carries 8 bytes for each execution, which the root sorts. Owners could send them earlier.
