@@ -55,7 +55,8 @@ Start with [the main design decisions](design.md). [Assumptions](assumptions.md)
 - [Final removals](final-removals.md): fencing tokens, and telling uploads from results after a loss.
 - [Charging each tenant once](billing.md), [refunds](refunds.md), [the waivers that replaced them](waivers.md), and
   [memo hits for each tenant](own-memo-hits.md).
-- [Receipts and bundles](auditing.md), [running a returned step again](reruns.md) and [doubted results](doubted-results.md).
+- [Receipts and bundles](auditing.md), [running a returned step again](reruns.md), [doubted results](doubted-results.md) and
+  [the cost of reviews](review-cost.md).
 - [The dashboard and timelines](job-views.md).
 
 ## Arrays and buckets

@@ -25,7 +25,7 @@ each step.
 
 The script then passed, but a stream of small jobs still stalled once for 14 s during the background work. Every new faulted key makes
 the publications in flight stale. The parts now go in bursts of 16 with pauses of 300 ms, and the search reads 8,192 records at a time.
-That did not end this later stall, which [stays open](../open-bugs/large-fault-delays-other-jobs.md).
+That did not end this later stall, which [had another cause](../review-cost.md#large-faults).
 
 ## Test
 

@@ -19,8 +19,6 @@ REPOSITORY = DIRECTORY.parents[1]
 TIMEOUT_S = 420
 SHUTDOWN_TIMEOUT_S = 30
 BUG_VERDICT = "verdict: bug shown"
-# Whether these show their bugs depends on the machine's speed, so they may pass.
-TIMING_DEPENDENT_SCRIPTS = {"large-fault-delays-other-jobs"}
 
 
 class BugShownError(Exception):
@@ -57,7 +55,7 @@ def run_script(path: Path, log_path: Path) -> int | None:
 
 
 def create_case(path: Path) -> object:
-    mark = pytest.mark.xfail(raises=BugShownError, strict=path.stem not in TIMING_DEPENDENT_SCRIPTS)
+    mark = pytest.mark.xfail(raises=BugShownError, strict=True)
     return pytest.param(path, id=path.stem, marks=mark)
 
 

@@ -2,7 +2,6 @@
 
 use crate::types::{GraphChanges, JobError, JobOptions, LiveStatus, Timeline};
 use bytes::Bytes;
-use hashfold_control::Doubts;
 use hashfold_model::{
     Handle, Hash, JobId, Location, NodeIndex, StatementId, StepIndex, StepRecord, TenantId,
 };
@@ -259,14 +258,6 @@ pub struct LoadModules {
     pub modules: Vec<Location>,
 }
 define_rpc!(LoadModules, 423, ());
-
-/// Succeeds once the job has confirmed or faulted every publication that it ever can.
-#[derive(Serialize, Deserialize)]
-pub struct ReviewJob {
-    pub job: JobId,
-    pub doubts: Doubts,
-}
-define_rpc!(ReviewJob, 440, Result<(), JobError>);
 
 /// Asks for the sampled checks of the thunks that a job's steps have awaited on the receiver.
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -64,6 +64,8 @@ pub struct RunContext {
     /// The run repeats earlier executions. It pays nothing, returns nothing, and is sampled only
     /// if it is also resumed.
     pub is_check: bool,
+    /// No client waits for the run, so its steps get only the slots that no other step needs.
+    pub is_background: bool,
     /// The run, or one that encloses it, is a further execution of a faulted step.
     pub is_arbitration: bool,
     /// An earlier run of the job may have executed the steps that this one finds recorded.
@@ -115,6 +117,7 @@ impl RunContext {
             depth: 0,
             executes_twice: false,
             is_check: false,
+            is_background: false,
             is_arbitration: false,
             is_resumed: false,
             resampling: None,

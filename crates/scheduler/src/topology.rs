@@ -130,6 +130,13 @@ impl Topology {
         &self.consumers[starts[0] as usize..starts[1] as usize]
     }
 
+    /// A few consumers, whose nodes may have a copy of the value. Adjacent ones often share a node.
+    pub fn sample_consumers(&self, step: StepIndex) -> impl Iterator<Item = &StepIndex> {
+        const MAX_SAMPLE_COUNT: usize = 8;
+        let consumers = self.get_consumers(step);
+        consumers.iter().step_by(consumers.len().div_ceil(MAX_SAMPLE_COUNT).max(1))
+    }
+
     #[inline]
     pub fn count_consumers(&self, value: ValueId) -> u32 {
         match value {

@@ -232,6 +232,35 @@ async fn an_object_is_discarded_unwritten_only_if_all_its_pins_allow_it() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_newest_prioritized_objects_outlast_other_cached_ones_after_a_restart() {
+    const CACHE_BYTES: u64 = 256 << 10;
+    let mut process = Process::new(0);
+    let store = open_store(&process, CACHE_BYTES).unwrap();
+    let objects = Vec::from_iter((0..=150).map(|index| Object::from_blob(vec![index; 1000])));
+    for (index, object) in objects.iter().enumerate() {
+        store.insert_cached(object.clone());
+        if index < 150 {
+            store.prioritize_objects(&[get_hash(object)]).unwrap();
+        }
+    }
+    run_background_work().await;
+    drop(store);
+    process.tasks = Tasks::simulated();
+    let store = open_store(&process, CACHE_BYTES).unwrap();
+    for seed in 0..20 {
+        generate_objects(seed, 20, 0).into_iter().for_each(|object| store.insert_cached(object));
+        run_background_work().await;
+    }
+    let count_readable =
+        |objects: &[Object]| objects.iter().filter(|o| is_readable(&store, o)).count();
+    assert_eq!(
+        [&objects[..80], &objects[110..150], &objects[150..]].map(count_readable),
+        [0, 40, 0]
+    );
+    assert!(store.get_usage().disk_cache_bytes <= CACHE_BYTES);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_full_disk_evicts_the_cache_then_fails_then_recovers() {
     let process = Process::new(0);
     let store = open_store(&process, 1 << 30).unwrap();

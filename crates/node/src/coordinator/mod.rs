@@ -3,6 +3,7 @@
 mod arbitration;
 mod borrowing;
 mod channels;
+mod costly_values;
 mod driver;
 mod inputs;
 mod lazy_limits;
@@ -10,6 +11,7 @@ mod nested;
 mod partitions;
 mod persistence;
 mod probes;
+mod recorded_failures;
 mod records;
 mod sampling;
 mod selections;
@@ -91,6 +93,7 @@ impl Coordinator {
 
     fn register_handlers(&self) {
         self.register_sample_handler();
+        self.register_value_handler();
         self.register_channel_handlers();
         self.register(|_, _, Probe| async {});
         self.register_partition_handlers();

@@ -231,6 +231,7 @@ impl Coordinator {
         let (locations, ()) =
             tokio::join!(biased; self.locate_graph_objects(&graph, &request), loading);
         (0..).zip(locations?).for_each(|(index, location)| progress.set_object(index, location));
+        self.repeat_recorded_failures(&mut progress).await;
 
         // These edges let a later fault of a thunk reach the steps that used its outcome.
         let edge = StepRecord { parents: vec![request.parent_key], ..StepRecord::default() };

@@ -70,8 +70,9 @@ impl Coordinator {
         has_sample.then_some(Command::Review(ReviewCommand::BeginSample(job)))
     }
 
-    /// Checks a sample of an ended run in the background.
+    /// Checks a sample of an ended run in the background, and keeps values for later checks.
     pub(crate) fn start_sample(&self, progress: &Progress, run_start_time: Instant) {
+        self.keep_costly_values(progress);
         let (mut steps, context) = (progress.sample_executed_steps(), progress.context());
         let is_noted_job =
             || context.depth == 0 && !context.is_check && self.control.is_job_sampled(context.job);

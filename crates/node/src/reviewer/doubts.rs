@@ -2,17 +2,19 @@
 //!
 //! Each fault and suspicion doubts every earlier publication, which is then returned only once the
 //! control log has its confirmation. So a review that cannot happen withholds a result, and affects
-//! no other. The leader has every job reviewed, and a request has its own jobs reviewed first.
+//! no other. The leader has every job reviewed, and a request has its own results reviewed first.
 
 use super::Reviewer;
+use super::requests::ReviewScope;
 use crate::faults::RETRY_DELAY;
-use crate::types::{Answer, AnswerStatus, FAULT_MESSAGE, JobError};
+use crate::types::{Answer, AnswerStatus, FAULT_MESSAGE, JobError, JobSettings};
 use futures::{StreamExt, stream};
 use hashfold_control::{Command, ControlError, Doubts, Lookup, ReviewCommand};
 use hashfold_model::{Hash, JobId, Outcome, Set, TenantId};
 use hashfold_replication::Effort;
 use parking_lot::Mutex;
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeMap, pin::pin, time::Duration};
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -23,6 +25,11 @@ const PROGRESS_TIMEOUT: Duration = Duration::from_secs(30);
 const ORIGIN_REVIEW_TIMEOUT: Duration = Duration::from_secs(5);
 const PAGE_JOB_COUNT: usize = 1024;
 const MIN_CONCURRENT_REVIEW_COUNT: usize = 8;
+/// Successive jobs share most steps, which concurrent reviews would each execute. So the sweep reviews
+/// jobs together only while they have at most this many steps on average.
+const CONCURRENT_STEPS_PER_REVIEW: usize = 16;
+/// A review may never end, so it delays the following ones for at most this long.
+const EXCLUSIVE_REVIEW_TIMEOUT: Duration = Duration::from_secs(10);
 
 fn is_outcome(answer: &Answer) -> bool {
     matches!(answer.status, AnswerStatus::Ok(_) | AnswerStatus::Failed(_))
@@ -49,7 +56,7 @@ impl Reviewer {
         // An error that was not published may descend from a fault too.
         let has_errors = keys.len() < answers.iter().filter(|answer| is_outcome(answer)).count();
         if let Some(job) = job.filter(|_| has_errors && !faults.is_sweep_over(&doubts)) {
-            self.request_review(job, doubts).await.ok();
+            self.request_review(job, doubts, ReviewScope::Job).await.ok();
         }
         self.retain_unconfirmed_keys(tenant, &mut keys, doubts)?;
         if !keys.is_empty() {
@@ -115,13 +122,11 @@ impl Reviewer {
         loop {
             let is_sweep_over = self.get_faults().is_sweep_over(&doubts);
             if let Some(job) = job {
-                self.request_review(job, doubts).await.ok();
+                self.request_review(job, doubts, ReviewScope::Job).await.ok();
             } else {
-                let reviewing = async {
-                    self.review_jobs(self.find_origin_jobs(tenant, keys).await, doubts, &|| ())
-                        .await
-                };
-                timeout(ORIGIN_REVIEW_TIMEOUT, reviewing).await.ok();
+                timeout(ORIGIN_REVIEW_TIMEOUT, self.review_origins(tenant, keys, doubts))
+                    .await
+                    .ok();
             }
             self.control.wait_for_read_barrier().await?;
             self.retain_unconfirmed_keys(tenant, keys, doubts)?;
@@ -132,10 +137,23 @@ impl Reviewer {
         }
     }
 
-    async fn find_origin_jobs(&self, tenant: TenantId, keys: &[Hash]) -> Vec<JobId> {
+    /// Has each of `keys` reviewed in the job that its record names.
+    async fn review_origins(&self, tenant: TenantId, keys: &[Hash], doubts: Doubts) {
         let records = self.replication.read_step_records(keys, Effort::Thorough).await;
-        let origins = records.into_iter().filter_map(|record| record?.find_origin(tenant));
-        BTreeSet::from_iter(origins.map(|origin| origin.job)).into_iter().collect()
+        let mut keys_by_job = BTreeMap::<JobId, Set<Hash>>::new();
+        for (key, record) in keys.iter().zip(records) {
+            if let Some(origin) = record.and_then(|record| record.find_origin(tenant)) {
+                keys_by_job.entry(origin.job).or_default().insert(*key);
+            }
+        }
+        let review = |(job, keys)| async move {
+            self.request_review(job, doubts, ReviewScope::Keys(keys)).await.ok();
+        };
+        stream::iter(keys_by_job).for_each_concurrent(self.compute_concurrency(), review).await;
+    }
+
+    fn compute_concurrency(&self) -> usize {
+        self.get_view().members().len().max(MIN_CONCURRENT_REVIEW_COUNT)
     }
 
     /// A new leader starts again, and the reviews skip the publications that are confirmed.
@@ -236,8 +254,23 @@ impl Reviewer {
         doubts: Doubts,
         on_success: &impl Fn(),
     ) -> Vec<JobId> {
+        let concurrency = self.compute_concurrency();
+        let permit_count = CONCURRENT_STEPS_PER_REVIEW * concurrency;
+        let step_permits = &Semaphore::new(permit_count);
         let review = |job| async move {
-            match self.request_review(job, doubts).await {
+            let entry = self.control.get_job(job).ok().flatten();
+            let step_count = entry.map_or(0, |entry| JobSettings::from_entry(&entry).step_count);
+            let permits =
+                step_permits.acquire_many(step_count.min(permit_count as u64) as u32).await;
+            let mut reviewing = pin!(self.request_review(job, doubts, ReviewScope::Background));
+            let result = match timeout(EXCLUSIVE_REVIEW_TIMEOUT, &mut reviewing).await {
+                Ok(result) => result,
+                Err(_) => {
+                    drop(permits);
+                    reviewing.await
+                }
+            };
+            match result {
                 Ok(()) | Err(JobError::NotFound) => {
                     on_success();
                     None
@@ -248,7 +281,6 @@ impl Reviewer {
                 }
             }
         };
-        let concurrency = self.get_view().members().len().max(MIN_CONCURRENT_REVIEW_COUNT);
         let results = stream::iter(jobs).map(review).buffer_unordered(concurrency);
         results.filter_map(std::future::ready).collect().await
     }

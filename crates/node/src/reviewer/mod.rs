@@ -6,35 +6,29 @@
 
 mod abandoned_samples;
 mod doubts;
+mod execution;
+mod requests;
 
 use crate::component::{Component, deref_to_services};
-use crate::coordinator::{Coordinator, RunDriver, RunGoal};
+use crate::coordinator::Coordinator;
 use crate::faults::{Descendants, FaultLog, MAX_KEYS_PER_COMMAND};
-use crate::rpc::ReviewJob;
 use crate::services::Services;
 use crate::storage::{Description, Storage};
-use crate::types::{JobError, JobOptions, list_needed_objects};
-use hashfold_control::{Command, Doubts, EndState, Fault, Faults, JobEntry, Lookup, ReviewCommand};
-use hashfold_model::{
-    Edge, Evidence, Graph, Hash, JobId, Map, Member, Outcome, Set, StepIndex, StepRecord, TenantId,
+use crate::types::{JobError, list_needed_objects};
+use hashfold_control::{
+    Command, Doubts, EndState, Fault, Faults, JobEntry, Lookup, NO_NODE, ReviewCommand,
 };
+use hashfold_model::{Edge, Graph, Hash, JobId, Map, Outcome, Set, StepIndex, TenantId};
 use hashfold_replication::{Effort, LocateError};
-use hashfold_scheduler::{Progress, RunContext, StepResolution, mark_ancestors};
+use hashfold_scheduler::mark_ancestors;
 use parking_lot::Mutex;
-use smallvec::smallvec;
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use requests::{JobReviews, ReviewScope};
+use std::{collections::BTreeMap, sync::Arc};
 use tokio::{
     sync::{Semaphore, SetOnce},
     time::Instant,
 };
 
-/// The transport fails a call to a stopped or paused peer much sooner.
-const CALL_TIMEOUT: Duration = Duration::from_secs(3600);
-/// The least time between two attempts at steps that could not be executed again.
-const REPETITION_INTERVAL: Duration = Duration::from_secs(10);
-/// A run that waits this long for an input, and settles nothing, starts again from the records.
-/// Another job may have confirmed the same steps from other copies of their inputs.
-const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 /// Each holds a decoded description in memory.
 const MAX_LOADING_JOB_COUNT: usize = 4;
 
@@ -45,16 +39,8 @@ struct Review {
     finished_at: Instant,
 }
 
-impl Review {
-    fn create_reply(&self) -> Result<(), JobError> {
-        let create_error = |key| Err(JobError::Unavailable(format!("{key} is not confirmed")));
-        self.unconfirmed_key.map_or(Ok(()), create_error)
-    }
-}
-
-/// The latest review of each job. Its lock is held during the next one.
 pub(crate) struct Reviews {
-    jobs: Mutex<Map<JobId, Arc<tokio::sync::Mutex<Option<Review>>>>>,
+    jobs: Mutex<Map<JobId, Arc<JobReviews>>>,
     loading_permits: Semaphore,
     /// Set once the faults list every member that was marked suspect when this node started.
     has_all_suspects: SetOnce<()>,
@@ -107,43 +93,6 @@ impl Reviewer {
         reviewer
     }
 
-    /// Returns once the job is reviewed for at least `doubts`.
-    async fn request_review(&self, job: JobId, doubts: Doubts) -> Result<(), JobError> {
-        let view = self.get_view();
-        let is_reviewer = |member: &Member| {
-            member.can_hold_replicas()
-                && !member.is_suspect
-                && self.is_reachable(&view, member.index)
-        };
-        let position = u64::from_le_bytes(*job.0.first_chunk().expect("16 bytes"));
-        let reviewer = view.select_nodes(position, 1, is_reviewer).pop().unwrap_or(self.index);
-        let call = self.transport.call(reviewer, ReviewJob { job, doubts }, CALL_TIMEOUT);
-        match self.control.run_while_up(reviewer, call).await {
-            Some(Ok(reply)) => reply,
-            Some(Err(error)) => Err(JobError::Unavailable(format!("node {reviewer}: {error}"))),
-            None => Err(JobError::Unavailable(format!("node {reviewer} is marked down"))),
-        }
-    }
-
-    /// The review continues if the caller stops waiting.
-    pub(crate) async fn serve_review(self, request: ReviewJob) -> Result<(), JobError> {
-        let (reviewer, ReviewJob { job, doubts }) = (self.clone(), request);
-        let reviewing = self.tasks.spawn_with_result(async move {
-            let slot = reviewer.reviews.jobs.lock().entry(job).or_default().clone();
-            let mut latest = slot.lock().await;
-            let usable = latest.as_ref().filter(|review| {
-                review.unconfirmed_key.is_none()
-                    || review.finished_at.elapsed() < REPETITION_INTERVAL
-            });
-            if let Some(review) = usable.filter(|review| review.doubts.includes(&doubts)) {
-                return review.create_reply();
-            }
-            let review = reviewer.review_job(job).await?;
-            latest.insert(review).create_reply()
-        });
-        reviewing.await.unwrap_or_else(|| Err(JobError::Unavailable("the node is stopping".into())))
-    }
-
     /// Returns `NotFound` for a job whose description is gone for good.
     async fn load_reviewed_job(&self, job: JobId) -> Result<(JobEntry, Description), JobError> {
         let _permit = self.reviews.loading_permits.acquire().await;
@@ -154,7 +103,7 @@ impl Reviewer {
         }
     }
 
-    async fn review_job(&self, job: JobId) -> Result<Review, JobError> {
+    async fn review_job(&self, job: JobId, scope: &ReviewScope) -> Result<Review, JobError> {
         self.control.wait_for_read_barrier().await?;
         let (entry, description) = self.load_reviewed_job(job).await?;
         let (tenant, hashes) = (entry.spec.tenant, &description.hashes);
@@ -175,7 +124,13 @@ impl Reviewer {
         let mut doubted: Vec<(StepIndex, Outcome)> = (published.into_iter().zip(&confirmations))
             .filter_map(|(item, known)| (known.suspect_count < suspect_count).then_some(item))
             .collect();
-        if suspect_count > 0 && entry.end.as_ref().is_some_and(|end| end.state == EndState::Failed)
+        let mut skipped_keys = Set::default();
+        if let ReviewScope::Keys(keys) = scope {
+            let skipped =
+                doubted.extract_if(.., |(step, _)| !keys.contains(&hashes[*step as usize]));
+            skipped_keys.extend(skipped.map(|(step, _)| hashes[step as usize]));
+        } else if suspect_count > 0
+            && entry.end.as_ref().is_some_and(|end| end.state == EndState::Failed)
         {
             // The report shows these failures, so they are reviewed like publications.
             for (step, outcome) in self.list_causing_failures(&description, &publications).await {
@@ -183,20 +138,33 @@ impl Reviewer {
                 doubted.push((step, outcome));
             }
         }
+        // The ancestors of a result that is faulted anyway need no execution.
+        let mut faulted_keys = Map::default();
+        let first_index = confirmations.iter().map(|known| known.suspect_count as usize).min();
+        let has_unlisted_dependants =
+            (self.get_faults().suspects().iter().skip(first_index.unwrap_or(0)))
+                .any(|(node, _)| *node == NO_NODE);
+        if has_unlisted_dependants && !doubted.is_empty() {
+            let outputs = doubted.iter().map(|(step, _)| *step).collect();
+            faulted_keys = self.find_faulted_keys(&entry, &description, outputs).await;
+        }
+        let mut faults =
+            self.fault_results(tenant, &description, &publications, &faulted_keys).await?;
+        let known = self.get_faults();
+        doubted.retain(|(step, _)| !known.contains(&hashes[*step as usize]));
         let mut unsettled_steps = Vec::new();
         if !doubted.is_empty() {
-            unsettled_steps = self.evaluate_publications(&entry, &description, doubted).await;
+            unsettled_steps =
+                self.evaluate_publications(&entry, &description, doubted, scope).await;
             self.control.wait_for_read_barrier().await?;
+            faults = self.fault_results(tenant, &description, &publications, &faulted_keys).await?;
         }
-        let faults = self.get_faults();
-        let find = || find_descendants(&description, &publications, &faults);
-        self.fault_log.fault_descendants(tenant, self.run_in_place(hashes.len(), find)).await?;
 
         let confirmed = Doubts { suspect_count, ..faults.get_doubts() };
         let faults = self.get_faults();
         unsettled_steps.retain(|step| !faults.contains(&hashes[*step as usize]));
         let unsettled_keys: Set<Hash> =
-            unsettled_steps.iter().map(|s| hashes[*s as usize]).collect();
+            unsettled_steps.iter().map(|s| hashes[*s as usize]).chain(skipped_keys).collect();
         let is_new = |(key, known): &(Hash, Doubts)| {
             !known.includes(&confirmed) && !unsettled_keys.contains(key) && !faults.contains(key)
         };
@@ -209,6 +177,21 @@ impl Reviewer {
         let step = self.find_step_with_inputs(tenant, &description.graph, unsettled_steps).await;
         let unconfirmed_key = step.map(|step| hashes[step as usize]);
         Ok(Review { doubts, unconfirmed_key, finished_at: Instant::now() })
+    }
+
+    /// Faults the results that descend from a known fault. Returns the faults that it applied.
+    async fn fault_results(
+        &self,
+        tenant: TenantId,
+        description: &Description,
+        publications: &[Lookup],
+        faulted_keys: &Map<StepIndex, Hash>,
+    ) -> Result<Arc<Faults>, JobError> {
+        let faults = self.get_faults();
+        let find = || find_descendants(description, publications, faulted_keys, &faults);
+        let descendants = self.run_in_place(publications.len(), find);
+        self.fault_log.fault_descendants(tenant, descendants).await?;
+        Ok(faults)
     }
 
     /// The recorded failures, without a publication, on which an unpublished output depends.
@@ -266,61 +249,6 @@ impl Reviewer {
         }
         steps.into_iter().find(|step| !lacks_input[*step as usize])
     }
-
-    /// Evaluates the `published` steps without their publications, so that whatever only a suspect
-    /// produced is executed again and compared. Returns those that did not give their outcome.
-    async fn evaluate_publications(
-        &self,
-        entry: &JobEntry,
-        Description { graph, hashes }: &Description,
-        published: Vec<(StepIndex, Outcome)>,
-    ) -> Vec<StepIndex> {
-        let outputs: Vec<StepIndex> = published.iter().map(|(step, _)| *step).collect();
-        let mut is_needed = vec![false; graph.step_count()];
-        outputs.iter().for_each(|step| is_needed[*step as usize] = true);
-        mark_ancestors(graph, &mut is_needed);
-        let context =
-            self.coordinator.create_context(entry.spec.tenant, entry.id, &JobOptions::default());
-        let context = RunContext { is_check: true, ..context };
-        let mut progress =
-            self.coordinator.create_progress(graph.clone(), hashes.clone(), outputs, context);
-        published.iter().for_each(|(step, _)| progress.lift_limits(*step));
-        self.coordinator.load_records(&mut progress, |step| is_needed[step as usize]).await;
-        let mut driver = RunDriver::new(&self.coordinator, progress, RunGoal::Evaluate);
-        let (mut settled_count, mut changed_at) = (0, Instant::now());
-        let is_stalled = |progress: &mut Progress| {
-            let previous_count =
-                std::mem::replace(&mut settled_count, progress.count_finished_steps());
-            if previous_count != settled_count || !progress.is_waiting_for_objects() {
-                changed_at = Instant::now();
-            }
-            changed_at.elapsed() >= STALL_TIMEOUT
-        };
-        driver.drive(is_stalled).await;
-        driver.flush_records().await;
-        driver.apply_faults();
-        self.coordinator.announce_faults(&mut driver.progress).await;
-
-        let (mut unsettled_steps, mut conflicts) = (Vec::new(), Vec::new());
-        for (step, expected) in published {
-            let key = hashes[step as usize];
-            match driver.progress.get_resolution(step) {
-                StepResolution::Settled(outcome) if outcome == expected => continue,
-                // The record of the published outcome was lost.
-                StepResolution::Settled(outcome) => {
-                    let evidence = smallvec![
-                        Evidence { outcome: expected, node: entry.coordinator },
-                        Evidence { outcome, node: self.index }
-                    ];
-                    conflicts.push((key, StepRecord { evidence, ..StepRecord::default() }));
-                }
-                StepResolution::Error { .. } | StepResolution::Pending => {}
-            }
-            unsettled_steps.push(step);
-        }
-        self.write_records(|| conflicts.clone()).await;
-        unsettled_steps
-    }
 }
 
 /// The outputs and published steps that are not faulted but demand a faulted step, by the key of
@@ -328,6 +256,7 @@ impl Reviewer {
 fn find_descendants(
     Description { graph, hashes }: &Description,
     publications: &[Lookup],
+    faulted_keys: &Map<StepIndex, Hash>,
     faults: &Faults,
 ) -> Descendants {
     let mut is_returned: Vec<bool> = publications.iter().map(|p| *p != Lookup::NotFound).collect();
@@ -338,7 +267,9 @@ fn find_descendants(
     let mut descendants: Descendants = BTreeMap::new();
     for (step, hash) in (0..).zip(hashes.iter()) {
         let own = faults.find(hash);
-        let cause = own.or_else(|| graph.iterate_demands(step).find_map(|d| causes[d as usize]));
+        let cause = own
+            .or_else(|| faults.find(faulted_keys.get(&step)?))
+            .or_else(|| graph.iterate_demands(step).find_map(|d| causes[d as usize]));
         if let Some(fault) = cause.filter(|_| own.is_none() && is_returned[step as usize]) {
             descendants.entry(fault.key).or_default().push(*hash);
         }

@@ -225,7 +225,7 @@ async fn endless_arguments_of_a_failed_thunk_are_stopped() {
     lines.extend([
         create_step("source", "toolbox", "echo source", &[]),
         create_step("first", "toolbox", "spin forever 1", &["source"]),
-        create_step("failing", "toolbox", "exit 3", &[]),
+        create_step("failing", "toolbox", "spin 30000000 exit 3", &[]),
         create_step("second", "toolbox", "spin forever 2", &["source"]),
         create_step("consumer", "toolbox", "sum", &["first", "failing", "second"]),
         json!({"name": "waiter", "procedure": "recursion", "args": ["try"],
@@ -234,14 +234,20 @@ async fn endless_arguments_of_a_failed_thunk_are_stopped() {
     for line in lines.iter_mut().filter(|line| line["procedure"].is_string()) {
         line["limits"] = json!({"fuel": 10_000_000});
     }
-    let answers = cluster.run_lines(&lines).await.outputs;
-    assert_eq!(answers[0].get_result(), Some(Object::from_blob("failed").handle()), "{answers:?}");
+    // A review repeats a recorded failure first. So `failing` exceeds its fuel too, and the waiter's
+    // result is published as if the failure's record had been lost.
+    let mut answers = cluster.run_lines(&lines).await.outputs;
+    let result = Object::from_blob("failed").handle();
+    answers[0].status = hashfold_node::AnswerStatus::Ok(result);
+    let entries = vec![(answers[0].computation, hashfold_model::Outcome::Value(result))];
+    let command = Command::Publish { tenant: TENANT, last_fault_count: 0, entries };
+    cluster.get_gateway().control().propose(command).await.unwrap();
 
     // The review executes every step again, without a fuel limit. One endless step takes the slot
     // of `source`, and the other takes that of `failing`, which the waiter needs.
     engine.commands.lock().unwrap().clear();
     *engine.prerequisites.lock().unwrap() =
-        vec![("echo source", "exit 3"), ("exit 3", "spin forever")];
+        vec![("echo source", "spin 30000000"), ("spin 30000000 exit 3", "spin forever")];
     let command = Command::Review(ReviewCommand::DoubtResults { node: 0, suspect_count: 0 });
     cluster.get_gateway().control().propose(command).await.unwrap();
     wait_for_faults(&cluster, |faults| faults.count() > 0 && !faults.needs_review()).await;
@@ -250,9 +256,7 @@ async fn endless_arguments_of_a_failed_thunk_are_stopped() {
     wait_until(|| cluster.sum_loads(|load| load.busy_slot_count.into()) == 0).await;
 }
 
-/// See `journal/open-bugs/review-starts-endless-arguments.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "an unneeded argument has started")]
 async fn review_does_not_start_the_other_arguments_of_a_failed_thunk() {
     let engine = RecordingEngine::new(NanCanonicalization::Deferred);
     let mut cluster = Cluster::start_nodes(vec![engine.clone()], disable_checks).await;

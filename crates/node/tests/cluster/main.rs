@@ -35,6 +35,7 @@ mod release;
 mod relocation;
 mod reruns;
 mod restoration;
+mod review_cost;
 mod rollbacks;
 mod sampled_checks;
 mod slow_nodes;

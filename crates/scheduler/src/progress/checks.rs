@@ -78,6 +78,8 @@ impl Progress {
         let RunContext { is_check, is_resumed, depth, .. } = self.dependencies.context;
         let context = RunContext {
             is_check: true,
+            // A job may wait for the arbitration of a fault that a review has found.
+            is_background: false,
             // The checks of a resumed sample find the thunks whose own sample was lost.
             is_resumed: is_check && is_resumed && depth == 0,
             resampling: None,

@@ -9,6 +9,7 @@ mod api;
 mod billing;
 mod boundary;
 mod checks;
+mod costly_values;
 mod dependencies;
 mod merging;
 mod partitions;

@@ -19,7 +19,8 @@ pub(super) struct Account {
 
 impl Account {
     pub fn new(context: &RunContext, mode: ExecutionMode) -> Self {
-        Self { tenant: context.tenant, job: context.job, is_background: mode.is_background() }
+        let is_background = context.is_background || mode.is_background();
+        Self { tenant: context.tenant, job: context.job, is_background }
     }
 }
 

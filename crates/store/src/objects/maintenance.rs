@@ -147,10 +147,10 @@ impl Shared {
         if used_bytes <= limit_bytes {
             return Ok(());
         }
-        let mut units = Vec::new();
+        let (mut units, protected_segments) = (Vec::new(), self.list_protected_segments());
         for (number, summary, last_access) in self.cache_segments.list_sealed_segments() {
             units.push((
-                last_access,
+                if protected_segments.contains(&number) { u64::MAX } else { last_access },
                 EvictionUnit::Segment { number, length: summary.indexed_length },
             ));
         }

@@ -14,6 +14,7 @@ mod chunks;
 mod download_buffer;
 mod lifetimes;
 mod maintenance;
+mod priority;
 mod read;
 mod record;
 mod reservation;

@@ -77,6 +77,11 @@ fn parse_header(bytes: &[u8], segment: u64, offset: u64) -> Option<(Hash, Extent
     Some((Hash(*header.first_chunk()?), Extent { kind, size, position, segment, offset, length }))
 }
 
+pub fn read_first_extent(file: &dyn DiskFile, segment: u64) -> Result<Option<Extent>> {
+    let bytes = ignore_corruption(file.read_range(0, HEADER_BYTES as usize))?;
+    Ok(bytes.and_then(|bytes| parse_header(&bytes, segment, 0)).map(|(_, extent)| extent))
+}
+
 /// Lists the records from `offset` up to the end of the file or the first invalid header.
 pub fn list_records(
     file: &dyn DiskFile,

@@ -9,7 +9,7 @@
 mod erasure;
 
 use super::cache::Cache;
-use super::record::{Extent, list_records};
+use super::record::{Extent, list_records, read_first_extent};
 use super::{ObjectStoreOptions, Retention};
 use crate::disk::{Disk, DiskFile};
 use crate::error::ignore_corruption;
@@ -30,6 +30,8 @@ const WRITE_BYTES: usize = 512 << 10;
 const MIN_UNCOPIED_BYTES: usize = 256 << 10;
 /// Each of the two indexes caches its blocks in up to this fraction of the memory cache's size.
 const INDEX_CACHE_DIVISOR: u64 = 16;
+/// A cached record has no placement key, so its position marks the segment as prioritized.
+const PRIORITIZED_POSITION: u64 = 1;
 const SCAN_LIMIT: usize = 1 << 16;
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -98,6 +100,7 @@ struct Segment {
     summary: Summary,
     /// The value of the store's access counter at the last read or write.
     last_access: AtomicU64,
+    is_prioritized: bool,
 }
 
 struct Appender {
@@ -120,13 +123,15 @@ pub struct SegmentSet {
     name: String,
     is_durable: bool,
     is_rarely_read: bool,
-    segment_bytes: u64,
+    pub segment_bytes: u64,
     pub index: Table,
     segments: RwLock<BTreeMap<u64, Segment>>,
     /// Keeps the summaries consistent with the entries.
     change_lock: Mutex<()>,
-    /// The segment that is being written. All others are sealed.
+    /// The segment that is being written. All others but the next are sealed.
     appender: Mutex<Option<Appender>>,
+    /// In a cache, the segment that takes prioritized objects.
+    priority_appender: Mutex<Option<Appender>>,
     next_segment: AtomicU64,
     /// By segment. It stays empty in a cache.
     pending_erasures: Mutex<BTreeMap<u64, PendingErasure>>,
@@ -180,6 +185,7 @@ impl SegmentSet {
             segments: RwLock::new(segments),
             change_lock: Mutex::default(),
             appender: Mutex::default(),
+            priority_appender: Mutex::default(),
             pending_erasures: Mutex::default(),
             files: Cache::new(OPEN_FILE_COUNT),
             access_counter,
@@ -187,6 +193,13 @@ impl SegmentSet {
         };
         for (segment, summary, _) in set.list_sealed_segments() {
             set.replay_segment(segment, summary.indexed_length)?;
+            if !is_durable
+                && let Some(file) = set.open_segment(segment)?
+                && read_first_extent(&*file, segment)?
+                    .is_some_and(|first| first.position == PRIORITIZED_POSITION)
+            {
+                set.mark_prioritized(segment);
+            }
         }
         if is_durable {
             set.queue_interrupted_erasures()?;
@@ -276,10 +289,11 @@ impl SegmentSet {
 
     /// Each sealed segment with its summary and its last access.
     pub fn list_sealed_segments(&self) -> Vec<(u64, Summary, u64)> {
-        let appender = self.appender.lock();
-        let active = appender.as_ref().map(|appender| appender.segment);
+        let appenders = [self.appender.lock(), self.priority_appender.lock()];
+        let active =
+            appenders.each_ref().map(|slot| slot.as_ref().map(|appender| appender.segment));
         let segments = self.segments.read();
-        let sealed = segments.iter().filter(|(number, _)| Some(**number) != active);
+        let sealed = segments.iter().filter(|(number, _)| !active.contains(&Some(**number)));
         sealed.map(|(number, s)| (*number, s.summary, s.last_access.load(Relaxed))).collect()
     }
 
@@ -288,6 +302,15 @@ impl SegmentSet {
             self.segments.read().get(&appender.segment).is_some_and(|s| predicate(&s.summary))
         };
         self.appender.lock().take_if(is_match);
+        self.priority_appender.lock().take_if(is_match);
+    }
+
+    pub fn is_prioritized(&self, segment: u64) -> bool {
+        self.segments.read().get(&segment).is_some_and(|segment| segment.is_prioritized)
+    }
+
+    fn mark_prioritized(&self, segment: u64) {
+        self.segments.write().entry(segment).and_modify(|segment| segment.is_prioritized = true);
     }
 
     /// Counts as an access to the object's segment.
@@ -452,10 +475,26 @@ impl SegmentSet {
 
     /// Stores objects. One with an extent is being moved, and is indexed only if still there.
     pub fn append_objects(&self, objects: &[(Object, Retention, Option<Extent>)]) -> Result<()> {
-        let mut slot = self.appender.lock();
+        self.append_records(objects, false)
+    }
+
+    pub fn append_prioritized_objects(&self, objects: Vec<Object>) -> Result<()> {
+        let create_record = |object| (object, Retention::Durable(PRIORITIZED_POSITION), None);
+        self.append_records(&Vec::from_iter(objects.into_iter().map(create_record)), true)
+    }
+
+    fn append_records(
+        &self,
+        objects: &[(Object, Retention, Option<Extent>)],
+        is_prioritized: bool,
+    ) -> Result<()> {
+        let mut slot = if is_prioritized { &self.priority_appender } else { &self.appender }.lock();
         let mut remaining = objects;
         while !remaining.is_empty() {
             let mut appender = slot.take().map_or_else(|| self.create_segment(), Ok)?;
+            if is_prioritized {
+                self.mark_prioritized(appender.segment);
+            }
             match self.append_to_segment(&mut appender, remaining) {
                 Ok(count) => remaining = &remaining[count..],
                 Err(Error::Corrupt { .. })

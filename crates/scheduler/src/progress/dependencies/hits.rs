@@ -11,7 +11,7 @@ use smallvec::smallvec;
 /// a check may be given a record that is not its tenant's own.
 pub struct RecordSummary {
     pub is_paid: bool,
-    has_evidence: bool,
+    pub has_evidence: bool,
     has_origin: bool,
     pub(crate) has_second_executor: bool,
     hit: Option<Evidence>,
@@ -46,6 +46,11 @@ impl RecordSummary {
             cost: record.cost.filter(|_| !is_paid || context.depth > 0).map(Box::new),
             diagnostic: diagnostic_budget.copy_diagnostic(&record.diagnostic).into(),
         }
+    }
+
+    /// Whether the record has one outcome, which relies on no suspect.
+    pub fn is_hit(&self) -> bool {
+        self.hit.is_some()
     }
 }
 

@@ -13,8 +13,6 @@ use std::collections::BTreeMap;
 /// The levels of ancestors that each round requests. Values that are still unknown after the last
 /// round have been produced since the first, and are assumed to exist.
 const ROUND_LEVEL_COUNTS: [u32; 4] = [4, 32, 256, u32::MAX];
-/// The consumers of a value whose nodes are asked for a copy.
-const MAX_ASKED_CONSUMER_COUNT: usize = 8;
 
 /// A handover leaves copies that the coordinator does not know of, so after a failure every worker is
 /// asked, as long as the requests of a round list at most this many values together.
@@ -61,7 +59,7 @@ impl SurveyedRun<'_> {
     }
 
     fn iterate_readers(&self, step: StepIndex) -> impl Iterator<Item = NodeIndex> {
-        let consumers = self.topology.get_consumers(step).iter().take(MAX_ASKED_CONSUMER_COUNT);
+        let consumers = self.topology.sample_consumers(step);
         consumers
             .filter_map(|step| self.dispatcher.find_worker(*step).or(self.steps[*step].executor))
     }
