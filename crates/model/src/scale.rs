@@ -28,11 +28,8 @@ pub struct ScaleOptions {
     /// If a node would have to pack more bytes of a job's inputs, or verify ten times as many, the
     /// job first runs for as long as that would take. It may finish, and then needs neither.
     pub max_immediate_packing_bytes: usize,
-    /// A worker lets its group's owner write a small batch that would contact more nodes than this.
+    /// A node lets its group's writer write a small batch that would contact more nodes than this.
     pub max_record_peer_count: usize,
-    /// A coordinator lets a neighbor write a batch of this many records. That saves its own time,
-    /// and adds a hop.
-    pub min_delegated_record_count: usize,
     /// A worker offers its steps to this many of the next workers, at least 1, and to a few at
     /// growing distances. Steps reach any other worker through those.
     pub near_peer_count: usize,
@@ -56,7 +53,6 @@ impl Default for ScaleOptions {
             max_node_count_with_open_connections: 256,
             max_immediate_packing_bytes: 8 << 20,
             max_record_peer_count: 24,
-            min_delegated_record_count: 256,
             near_peer_count: 24,
             dedicated_coordinator_worker_count: 48,
             min_partitioned_step_count: 16_384,

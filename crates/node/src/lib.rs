@@ -88,7 +88,7 @@ impl Node {
         let billing = Billing::start(&services, &storage);
         let coordinator = Coordinator::start(&services, &storage, &billing, &fault_log);
         let reviewer = Reviewer::start(&services, &storage, &fault_log, &coordinator);
-        let worker = Worker::start(&services, &billing, &fault_log, &coordinator, releases)?;
+        let worker = Worker::start(&services, &fault_log, &coordinator, releases)?;
         let retention = Retention::start(&services, &maintenance, &storage, &fault_log, &worker);
         let jobs =
             Jobs::start(&services, &storage, &fault_log, &coordinator, &reviewer, &retention);

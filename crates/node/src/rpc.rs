@@ -2,13 +2,11 @@
 
 use crate::types::{GraphChanges, JobError, JobOptions, LiveStatus, Timeline};
 use bytes::Bytes;
-use hashfold_model::{
-    Handle, Hash, JobId, Location, NodeIndex, StatementId, StepIndex, StepRecord, TenantId,
-};
+use hashfold_model::{Handle, Hash, JobId, Location, NodeIndex, StepIndex, StepRecord, TenantId};
 use hashfold_replication::Grant;
 use hashfold_scheduler::{
-    Assignment, ComputationRecord, Epoch, KnownValue, LoadSignal, Loan, PaymentStatus, Refusal,
-    Report, RunContext, RunId, RunOwner, Spending, StepRequest, Ticket, WorkerStatus,
+    Assignment, Epoch, KnownValue, LoadSignal, Loan, Refusal, Report, RunContext, RunId, RunOwner,
+    Spending, StepRequest, Ticket, WorkerStatus,
 };
 use hashfold_transport::{Lane, Rpc};
 use serde::{Deserialize, Serialize};
@@ -170,20 +168,7 @@ define_rpc!(SaveTimeline, 470, ());
 pub struct LoadTimeline(pub JobId);
 define_rpc!(LoadTimeline, 471, Option<Timeline>);
 
-#[derive(Serialize, Deserialize)]
-pub struct RecordBatch {
-    pub context: RunContext,
-    pub records: Vec<ComputationRecord>,
-    pub claims: Vec<(Hash, StatementId)>,
-}
-
-/// The reply has the standings of the claims once three replicas have every record, unless one has
-/// two outcomes.
-#[derive(Serialize, Deserialize)]
-pub struct DelegateRecords(pub Arc<RecordBatch>);
-define_rpc!(DelegateRecords, 410, Option<Vec<(Hash, PaymentStatus)>>);
-
-/// From a worker to its group's owner. There is no reply after an error or a conflict.
+/// To the writer of the sender's group. There is no reply after an error or a conflict.
 #[derive(Serialize, Deserialize)]
 pub struct WriteForGroup(pub Arc<Vec<(Hash, StepRecord)>>);
 define_rpc!(WriteForGroup, 413, Option<WrittenBatch>);
@@ -195,6 +180,9 @@ pub struct WrittenBatch {
     pub changed_records: Vec<(usize, StepRecord)>,
     /// The replies for these records may have lacked earlier claims.
     pub displaced_indexes: Vec<usize>,
+    /// These two are as in `WrittenRecords`.
+    pub stray_indexes: Vec<usize>,
+    pub bypassed_holders: BTreeSet<NodeIndex>,
 }
 
 /// The reply is true once three nodes have the blob, and the tenant has its grant.

@@ -255,7 +255,6 @@ impl Cluster {
         control.tuning.checkpoint_interval_bytes = settings.checkpoint_interval_bytes;
         control.tuning.scale = ScaleOptions {
             // Not drawn, so that every seed keeps its other settings.
-            min_delegated_record_count: if index.is_multiple_of(2) { 0 } else { 256 },
             max_record_peer_count: if index.is_multiple_of(3) { 24 } else { 3 },
             ..settings.scale
         };

@@ -108,19 +108,19 @@ impl Billing {
         keys.into_iter().zip(records.into_iter().map(get_cost)).collect()
     }
 
-    /// `written` is the reply to a write that begins with `claims`. Returns the status of each key,
-    /// unless it is unpaid and has no conflicting claim.
+    /// `written` is the reply to a write that begins with `claims`, and `indexes` has its displaced
+    /// records. Returns the status of each key, unless it is unpaid and has no conflicting claim.
     pub(crate) async fn list_statuses(
         &self,
         tenant: TenantId,
         claims: &[(Hash, StatementId)],
-        mut written: WrittenRecords,
+        (mut written, mut indexes): (WrittenRecords, Vec<usize>),
     ) -> Vec<(Hash, PaymentStatus)> {
         if claims.is_empty() {
             return Vec::new();
         }
         let keys: Vec<Hash> = claims.iter().map(|(key, _)| *key).collect();
-        let indexes = self.list_displaced_claims(keys.iter());
+        indexes.retain(|index| *index < claims.len());
         let mut unknown_indexes = self.repeat_stray_claims(tenant, claims, &mut written).await;
         if !indexes.is_empty() && !self.has_single_job(tenant).await {
             let mut payments = Payments::new(self, tenant);

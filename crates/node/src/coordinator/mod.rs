@@ -5,6 +5,7 @@ mod borrowing;
 mod channels;
 mod costly_values;
 mod driver;
+mod group_writes;
 mod inputs;
 mod lazy_limits;
 mod nested;
@@ -30,7 +31,7 @@ use crate::billing::Billing;
 use crate::component::{Component, deref_to_services};
 use crate::faults::FaultLog;
 use crate::rpc::takeover::Probe;
-use crate::rpc::{DelegateRecords, Persist};
+use crate::rpc::Persist;
 use crate::services::Services;
 use crate::storage::Storage;
 use crate::types::JobOptions;
@@ -39,7 +40,7 @@ use hashfold_scheduler::{RunContext, WorkerCapacity};
 use sampling::RunningSamples;
 use std::sync::{Arc, atomic::AtomicU64};
 use thunk_samples::NestedAwaits;
-use tokio::time::Instant;
+use tokio::{sync::mpsc, time::Instant};
 
 /// Drives the runs of jobs, awaited thunks and checks.
 pub(crate) type Coordinator = Component<CoordinatorParts>;
@@ -58,6 +59,7 @@ pub(crate) struct CoordinatorParts {
     nested_awaits: NestedAwaits,
     pub start_time: Instant,
     limits_table_load_count: AtomicU64,
+    group_batches: mpsc::UnboundedSender<group_writes::QueuedBatch>,
 }
 
 deref_to_services!(CoordinatorParts);
@@ -69,6 +71,7 @@ impl Coordinator {
         billing: &Billing,
         fault_log: &FaultLog,
     ) -> Self {
+        let (group_batches, group_receiver) = mpsc::unbounded_channel();
         let coordinator = Self::from(CoordinatorParts {
             services: services.clone(),
             storage: storage.clone(),
@@ -82,8 +85,10 @@ impl Coordinator {
             nested_awaits: NestedAwaits::default(),
             start_time: Instant::now(),
             limits_table_load_count: AtomicU64::new(0),
+            group_batches,
         });
         coordinator.register_handlers();
+        coordinator.tasks.spawn(coordinator.clone().write_for_group(group_receiver));
         coordinator
     }
 
@@ -97,9 +102,7 @@ impl Coordinator {
         self.register_channel_handlers();
         self.register(|_, _, Probe| async {});
         self.register_partition_handlers();
-        self.register(|coordinator, _, DelegateRecords(records)| async move {
-            coordinator.write_delegated_records(records).await
-        });
+        self.register(|coordinator, _, request| coordinator.queue_group_write(request));
         self.register(|coordinator, _, request: Persist| async move {
             coordinator.persist_values(request).await
         });

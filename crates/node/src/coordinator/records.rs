@@ -1,27 +1,23 @@
 //! Writes the records of settled steps under their computation hashes (I7), and the job's claims.
-//!
-//! Every batch goes to nearly every node, three times over. The coordinator therefore sends each large
-//! batch once, to a neighbor, which writes it.
 
 use super::Coordinator;
 use super::driver::{Event, RunDriver};
 use crate::billing::create_claim_record;
-use crate::rpc::{DelegateRecords, RecordBatch};
-use hashfold_model::{Hash, Map, NodeIndex, StatementId, StepRecord};
-use hashfold_scheduler::{ComputationRecord, PaymentStatus};
-use std::{sync::Arc, time::Duration};
+use hashfold_model::{Hash, Map, StatementId, StepRecord};
+use hashfold_scheduler::{ComputationRecord, PaymentStatus, RunContext};
+use std::time::Duration;
 use tokio::time::Instant;
 
 /// Records are written when this many have settled, after `BATCH_DELAY`, or when no more will come.
 const BATCH_SIZE: usize = 8192;
-const DELEGATED_BATCH_SIZE: usize = 2048;
-/// A batch costs a message for each node, so it grows with the cluster.
-const DELEGATED_RECORDS_PER_NODE: usize = 64;
 const MIN_EARLY_BATCH_SIZE: usize = 16;
 const BATCH_DELAY: Duration = Duration::from_millis(500);
-/// Allows for a write that must replace a slow replica.
-const DELEGATE_TIMEOUT: Duration = Duration::from_secs(3);
-const DELEGATE_ATTEMPT_COUNT: usize = 2;
+
+struct RecordBatch {
+    context: RunContext,
+    records: Vec<ComputationRecord>,
+    claims: Vec<(Hash, StatementId)>,
+}
 
 impl RecordBatch {
     /// The claimed keys come first, in order. A key that has a claim and a record is written once.
@@ -69,49 +65,8 @@ impl RecordQueue {
 }
 
 impl Coordinator {
-    pub(super) async fn write_delegated_records(
-        &self,
-        batch: Arc<RecordBatch>,
-    ) -> Option<Vec<(Hash, PaymentStatus)>> {
-        let written = self.write_records_once(batch.create_step_records()).await.ok()?;
-        if written.records.iter().any(StepRecord::has_conflict) {
-            return None;
-        }
-        Some(self.billing.list_statuses(batch.context.tenant, &batch.claims, written).await)
-    }
-
-    /// The nodes that write `record_count` records for this one, in turn. There are none if the
-    /// further hop costs more than the messages that it saves.
-    fn list_delegates(&self, record_count: usize) -> Vec<NodeIndex> {
-        if record_count < self.options.scale().min_delegated_record_count {
-            return Vec::new();
-        }
-        let view = self.get_view();
-        let mut nodes = self.transport.list_grid_neighbors();
-        if nodes.is_empty() {
-            nodes.extend(view.members().iter().map(|member| member.index));
-        }
-        nodes.retain(|node| *node != self.index && self.is_reachable(&view, *node));
-        nodes
-    }
-
-    /// After a conflict this node writes the batch too, so that it has applied the fault on return.
-    async fn write_batch(
-        &self,
-        batch: RecordBatch,
-        delegates: &[NodeIndex],
-    ) -> Vec<(Hash, PaymentStatus)> {
-        let batch = Arc::new(batch);
-        let first = self.create_serial() as usize % delegates.len().max(1);
-        for delegate in delegates.iter().cycle().skip(first).take(DELEGATE_ATTEMPT_COUNT) {
-            let request = DelegateRecords(batch.clone());
-            match self.transport.call(*delegate, request, DELEGATE_TIMEOUT).await {
-                Ok(Some(statuses)) => return statuses,
-                Ok(None) => break,
-                Err(_) => {}
-            }
-        }
-        let written = self.write_claim_records(|| batch.create_step_records()).await;
+    async fn write_batch(&self, batch: RecordBatch) -> Vec<(Hash, PaymentStatus)> {
+        let written = self.write_through_group(|| batch.create_step_records()).await;
         self.billing.list_statuses(batch.context.tenant, &batch.claims, written).await
     }
 }
@@ -135,11 +90,7 @@ impl RunDriver {
             return;
         }
         queue.last_write = now;
-        let delegates: Arc<[NodeIndex]> = self.coordinator.list_delegates(count).into();
-        let node_count = self.coordinator.view.borrow().members().len();
-        let batch_size =
-            (DELEGATED_RECORDS_PER_NODE * node_count).clamp(DELEGATED_BATCH_SIZE, 2 * BATCH_SIZE);
-        let batch_count = if delegates.is_empty() { 1 } else { count.div_ceil(batch_size) };
+        let batch_count = (count / BATCH_SIZE).max(1);
         // A key's claim and record share a batch, and a range of keys has few holders.
         let select_batch = |key: &Hash| key.select_range(batch_count);
         // In key order, a replica reads each block of its table once.
@@ -152,11 +103,11 @@ impl RunDriver {
         queue.claims.drain(..).for_each(|claim| batches[select_batch(&claim.0)].1.push(claim));
         for (records, claims) in batches {
             let batch = RecordBatch { context: self.progress.context().clone(), records, claims };
-            let (coordinator, delegates) = (self.coordinator.clone(), delegates.clone());
+            let coordinator = self.coordinator.clone();
             self.records.pending_write_count += 1;
-            self.spawn_event(async move {
-                Event::RecordsWritten(coordinator.write_batch(batch, &delegates).await)
-            });
+            self.spawn_event(
+                async move { Event::RecordsWritten(coordinator.write_batch(batch).await) },
+            );
         }
     }
 }

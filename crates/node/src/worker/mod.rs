@@ -11,7 +11,6 @@ mod deliveries;
 mod divergence;
 mod execution;
 mod fetching;
-mod group_writes;
 mod handover;
 mod host;
 mod lending;
@@ -34,7 +33,6 @@ mod stalls;
 mod takeover;
 mod tree_cache;
 
-use crate::billing::Billing;
 use crate::component::{Component, deref_to_services};
 use crate::coordinator::Coordinator;
 use crate::faults::FaultLog;
@@ -144,7 +142,6 @@ pub type Worker = Component<WorkerParts>;
 
 pub struct WorkerParts {
     services: Services,
-    billing: Billing,
     fault_log: FaultLog,
     coordinator: Coordinator,
     state: Mutex<State>,
@@ -163,7 +160,6 @@ pub struct WorkerParts {
     evaluations: single_flight::RunningEvaluations,
     credits: deliveries::Credits,
     report_budget: Arc<Semaphore>,
-    group_batches: mpsc::UnboundedSender<group_writes::QueuedBatch>,
 }
 
 deref_to_services!(WorkerParts);
@@ -171,7 +167,6 @@ deref_to_services!(WorkerParts);
 impl Worker {
     pub(crate) fn start(
         services: &Services,
-        billing: &Billing,
         fault_log: &FaultLog,
         coordinator: &Coordinator,
         releases: mpsc::UnboundedReceiver<Release>,
@@ -186,10 +181,8 @@ impl Worker {
             gathering_budget_bytes: options.memory_cache_bytes / 4 * 3,
             shared_input_limit_bytes: options.disk_cache_bytes / 2,
         };
-        let (group_batches, group_receiver) = mpsc::unbounded_channel();
         let worker = Self::from(WorkerParts {
             services: services.clone(),
-            billing: billing.clone(),
             fault_log: fault_log.clone(),
             coordinator: coordinator.clone(),
             state: Mutex::new(State {
@@ -229,9 +222,7 @@ impl Worker {
             evaluations: Default::default(),
             credits: Default::default(),
             report_budget: reporting::create_report_budget(options.graph_memory_bytes),
-            group_batches,
         });
-        worker.tasks.spawn(worker.clone().write_for_group(group_receiver));
         worker.tasks.spawn(worker.clone().advertise_capacity());
         worker.start_tasks(releases)?;
         Ok(worker)
@@ -298,7 +289,6 @@ impl Worker {
             worker.hand_over_steps(from, &request)
         });
         self.register(|worker, _, request| worker.lend_values(request));
-        self.register(|worker, _, request| worker.queue_group_write(request));
         self.register(|worker, _, EndRun { run, epoch }| async move { worker.end_run(run, epoch) });
         self.register(|worker, _, FindJobRuns(job)| async move { worker.find_job_runs(job) });
         self.register(|worker, _, request: AdoptRun| async move { worker.replay_run(request) });

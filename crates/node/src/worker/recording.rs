@@ -10,6 +10,7 @@ use hashfold_model::{
     Claim, Cost, Evidence, Handle, Hash, JobId, Kind, Location, NodeIndex, NodeList, Origin,
     Outcome, StepRecord, TenantId, Witness, rules,
 };
+use hashfold_replication::WrittenRecords;
 use hashfold_scheduler::{
     Binding, Charge, ExecutionMode, FinishedStep, ProducedValue, RunId, StepReport, StepResult,
     Ticket,
@@ -346,10 +347,10 @@ impl Worker {
                 }
                 records
             };
-            self.write_execution_records(create_records).await
+            self.coordinator.write_through_group(create_records).await
         };
         let persist_outputs = self.persist_small_outputs(&steps, confirmation.clone());
-        let ((records, displaced_indexes), durable_indexes) =
+        let ((WrittenRecords { records, .. }, displaced_indexes), durable_indexes) =
             tokio::join!(biased; write_execution_records, persist_outputs);
         if !confirmation.await {
             return Vec::new();

@@ -1,6 +1,7 @@
 //! The coordinator of a cluster that routes over the grid.
 
 use crate::harness::{Cluster, TENANT, create_reduction, create_step, parse_graph};
+use crate::partitioned_jobs::partition_every_job;
 use hashfold_model::{Hash, StepRecord};
 use hashfold_node::{JobOptions, Node};
 use hashfold_replication::Effort;
@@ -12,7 +13,7 @@ const CLUSTER_SIZE: u32 = 81;
 const WRITE_RECORDS: u16 = 200;
 const READ_RECORDS: u16 = 201;
 const REPORT_STEPS: u16 = 402;
-const DELEGATE_RECORDS: u16 = 410;
+const WRITE_FOR_GROUP: u16 = 413;
 const DELEGATE_ATTACHMENT: u16 = 411;
 
 async fn create_lines(cluster: &mut Cluster) -> Vec<Value> {
@@ -35,16 +36,18 @@ async fn assert_recorded(node: &Node, keys: &[Hash]) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn neighbors_write_the_records_of_the_coordinator() {
-    let mut cluster = Cluster::start(CLUSTER_SIZE).await;
+async fn root_of_a_partitioned_job_receives_no_reports_and_writes_few_records() {
+    let mut cluster = Cluster::start_with_options(CLUSTER_SIZE, partition_every_job).await;
     let lines = create_lines(&mut cluster).await;
     cluster.run_checked(&lines).await;
-    let coordinator = cluster.get_gateway();
-    let [written_bytes, delegated_bytes] =
-        [WRITE_RECORDS, DELEGATE_RECORDS].map(|method| count_method_bytes(coordinator, method));
-    // As a worker and a replica it has its share of 6 copies of each record, not 3 whole copies.
-    assert!(written_bytes < 2 * delegated_bytes, "{written_bytes} and {delegated_bytes} bytes");
-    assert_recorded(coordinator, &parse_graph(&lines).compute_hashes()).await;
+    let root = cluster.get_gateway();
+    assert_eq!(count_method_bytes(root, REPORT_STEPS), 0);
+    for method in [WRITE_RECORDS, REPORT_STEPS] {
+        let byte_counts = cluster.nodes.values().map(|node| count_method_bytes(node, method));
+        let (max_bytes, total_bytes) = (byte_counts.clone().max().unwrap(), byte_counts.sum());
+        assert!(4 * max_bytes < total_bytes, "method {method}: {max_bytes} of {total_bytes} bytes");
+    }
+    assert_recorded(root, &parse_graph(&lines).compute_hashes()).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -62,7 +65,7 @@ async fn records_are_written_although_most_neighbors_are_paused() {
     assert!(coordinator.control().get_job(job).unwrap().unwrap().end.is_none());
     let report = coordinator.jobs.wait_for_report(TENANT, job).await.unwrap();
     cluster.assert_answers(&lines, &report);
-    assert!(count_method_bytes(coordinator, DELEGATE_RECORDS) > 0);
+    assert!(count_method_bytes(coordinator, WRITE_FOR_GROUP) > 0);
     neighbors.iter().for_each(|node| cluster.nodes[node].tasks().resume());
     sleep(Duration::from_secs(30)).await;
     assert_recorded(coordinator, &graph.compute_hashes()).await;

@@ -25,6 +25,7 @@ mod limits;
 mod maintenance;
 mod next_night;
 mod partial_partitions;
+mod partitioned_jobs;
 mod prefixes;
 mod prices;
 mod publication;

@@ -47,6 +47,9 @@ impl Progress {
         let Partition { imports, exports, shared_steps, plan, .. } = partition;
         imports.iter().for_each(|import| self.dependencies.steps[import.step].role = Role::Import);
         let placement = &mut self.placement.partition;
+        let homes = plan.iter().map(|planned| planned.home);
+        placement.home_range =
+            homes.clone().min().unwrap_or(0)..homes.max().map_or(0, |home| home + 1);
         placement.root_plan = std::mem::take(plan);
         let exported_steps = exports.iter().map(|export| export.step);
         placement.boundary_steps =

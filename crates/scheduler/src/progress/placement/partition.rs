@@ -1,11 +1,18 @@
 //! What placement knows of the other partitions. It is empty in a run of a whole graph.
 
+use super::Placement;
+use crate::progress::dependencies::Dependencies;
 use crate::{
     Consumers, DemandLevel, Export, ExportDestination, Plan, PlannedStep, Route, ValueId,
     WorkerCapacity,
 };
-use hashfold_model::{Map, Set, StepIndex};
-use std::collections::BTreeMap;
+use hashfold_model::{Map, NodeIndex, Set, StepIndex};
+use std::{collections::BTreeMap, ops::Range};
+
+/// With fewer workers left in its range, an owner plans on the whole cluster.
+const MIN_RANGE_WORKER_COUNT: usize = 4;
+/// Moving an input of this size costs more than contacting a worker outside the range.
+const MIN_ATTRACTING_INPUT_BYTES: u64 = 256 << 10;
 
 /// Where the value of an export goes.
 #[derive(Default)]
@@ -31,6 +38,8 @@ pub(crate) struct PartitionPlacement {
     /// Those of them that have many consumers in the whole graph.
     pub shared_steps: Set<StepIndex>,
     pub export_routes: Map<StepIndex, ExportRoute>,
+    /// The nodes that the root's plan has for the partition, and those between them.
+    pub home_range: Range<NodeIndex>,
     /// The root's plan, until the first plan here.
     pub root_plan: Vec<PlannedStep>,
     /// What other partitions wait for.
@@ -89,5 +98,36 @@ impl PartitionPlacement {
         };
         let (nodes, ranks) = steps.iter().map(find_home).collect::<Option<_>>()?;
         Some(Plan { nodes, ranks })
+    }
+}
+
+impl Placement {
+    /// The workers on which an owner plans `steps` again, so that it keeps contacting few nodes: those
+    /// of its range, and the holders of large inputs. Returns `None` if the plan needs all `workers`.
+    pub(super) fn select_nearby_workers(
+        &self,
+        dependencies: &Dependencies,
+        steps: &[StepIndex],
+        workers: &[WorkerCapacity],
+    ) -> Option<Vec<WorkerCapacity>> {
+        let nodes = workers.iter().map(|worker| worker.node);
+        let mut nodes =
+            Set::from_iter(nodes.filter(|node| self.partition.home_range.contains(node)));
+        if nodes.len() < MIN_RANGE_WORKER_COUNT
+            || steps
+                .iter()
+                .any(|step| self.attempts.list_excluded_nodes(*step).len() >= nodes.len())
+        {
+            return None;
+        }
+        for edge in steps.iter().flat_map(|step| dependencies.graph.get_edges(*step)) {
+            if let Some(value) = ValueId::from_edge(*edge)
+                && let Some(location) = self.find_location(dependencies, value)
+                && location.handle.size >= MIN_ATTRACTING_INPUT_BYTES
+            {
+                nodes.extend(&location.holders);
+            }
+        }
+        Some(workers.iter().filter(|worker| nodes.contains(&worker.node)).copied().collect())
     }
 }

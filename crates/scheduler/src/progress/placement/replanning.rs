@@ -150,11 +150,15 @@ impl Placement {
             return;
         }
         let root_plan = self.partition.take_root_plan(&steps, &workers);
+        let nearby_workers = root_plan
+            .is_none()
+            .then(|| self.select_nearby_workers(dependencies, &steps, &workers))
+            .flatten();
         let planner = Planner {
             graph: &dependencies.graph,
             topology: &dependencies.topology,
             state: &PlannedRun { placement: self, dependencies },
-            workers: &workers,
+            workers: nearby_workers.as_ref().unwrap_or(&workers),
             first_node: dependencies.local_node,
             policy: self.policy,
         };

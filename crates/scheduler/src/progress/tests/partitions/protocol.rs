@@ -336,3 +336,23 @@ fn unreported_consumer_of_an_import_withdraws_its_block() {
         assert_eq!(run.ledger_mut().take_claims().len(), usize::from(loses_workers));
     }
 }
+
+#[test]
+fn owner_replans_in_its_range_while_enough_of_it_remains() {
+    let steps = Vec::from_iter((0..800).map(|step| (step, vec![])));
+    let workload = Workload::new(&steps, &Vec::from_iter(0..800));
+    let mut root = workload.plan_run();
+    root.placement.discard_plan(steps.len());
+    root.set_workers(create_workers(20));
+    root.update_plan();
+    let partition = root.split_run(&root.create_partition_map(2), &[0; 3]).remove(0);
+    let planning = (0, PlacementPolicy::Planned, 0);
+    let mut run = Progress::from_partition(partition, &[0; 3], workload.context, planning);
+    let range_end = run.placement.partition.home_range.end;
+    for (lost_count, expects_other_homes) in [(0, false), (2, false), (range_end - 1, true)] {
+        run.set_workers(create_workers(20).split_off(lost_count as usize));
+        run.update_plan();
+        let mut homes = (0..run.graph().step_count()).map(|step| run.get_assignee(step as u32));
+        assert_eq!(homes.any(|home| home >= range_end), expects_other_homes, "{lost_count} lost");
+    }
+}

@@ -1,13 +1,14 @@
-//! Combines the records of a group of workers, so that a worker's messages do not grow with its cluster.
+//! Combines the records of a group of nodes, so that a node's messages do not grow with its cluster.
 //!
 //! A *group* is a row of the transport's grid, or all of a cluster that has no grid. Its members take
-//! turns as its *owner*. A worker whose batch would give many nodes only a few records each sends it to
-//! the owner, which writes it together with the others' batches. The owner keeps no state: after any
-//! failure or conflict, the worker writes the batch itself.
+//! turns as its *writer*. A worker or coordinator whose batch would give many nodes only a few records
+//! each sends it to the writer, which writes it together with the others' batches. The writer keeps no
+//! state: after any failure or conflict, the sender writes the batch itself.
 
-use super::Worker;
+use super::Coordinator;
 use crate::rpc::{CALL_TIMEOUT, WriteForGroup, WrittenBatch};
 use hashfold_model::{Claim, Hash, NodeIndex, REPLICA_COUNT, StepRecord};
+use hashfold_replication::WrittenRecords;
 use smallvec::SmallVec;
 use std::{sync::Arc, time::Duration};
 use tokio::sync::{mpsc, oneshot};
@@ -15,51 +16,61 @@ use tokio::sync::{mpsc, oneshot};
 const TURN_MS: u64 = 1000;
 /// A batch with more records than this for each node already fills its messages.
 const MAX_RECORDS_PER_NODE: usize = 8;
-/// An owner waits for further batches about as long as a write takes it.
+/// A writer waits for further batches about as long as a write takes it.
 const COLLECTION_TIME_PER_NODE: Duration = Duration::from_micros(50);
-/// How often a waiting worker checks that its owner answers pings.
-const OWNER_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// How often a waiting worker checks that its writer answers pings.
+const WRITER_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 type Records = Vec<(Hash, StepRecord)>;
 pub(super) type QueuedBatch = (Records, oneshot::Sender<WrittenBatch>);
 
-impl Worker {
-    /// Like `write_records`. It also returns the indexes of the records whose replies may lack earlier
-    /// claims. The other claims of a record are returned only if they concern its own.
-    pub(super) async fn write_execution_records(
+impl Coordinator {
+    /// Like `write_claim_records`. It also returns the indexes of the records whose replies may lack
+    /// earlier claims. The other claims of a record are returned only if they concern its own.
+    pub(crate) async fn write_through_group(
         &self,
         create_records: impl Fn() -> Records,
-    ) -> (Vec<StepRecord>, Vec<usize>) {
+    ) -> (WrittenRecords, Vec<usize>) {
         let records = Arc::new(create_records());
-        if let Some(owner) = self.select_owner(records.len())
-            && let call = self.call_owner(owner, WriteForGroup(records.clone()))
-            && let Some(WrittenBatch { changed_records, displaced_indexes }) = call.await
+        if let Some(writer) = self.select_writer(records.len())
+            && let Some(batch) = self.call_writer(writer, WriteForGroup(records.clone())).await
         {
+            let WrittenBatch {
+                changed_records,
+                displaced_indexes,
+                stray_indexes,
+                bypassed_holders,
+            } = batch;
             let mut records = Arc::unwrap_or_clone(records);
             changed_records.into_iter().for_each(|(index, record)| records[index].1 = record);
-            return (records.into_iter().map(|(_, record)| record).collect(), displaced_indexes);
+            let records = records.into_iter().map(|(_, record)| record).collect();
+            return (
+                WrittenRecords { records, stray_indexes, bypassed_holders },
+                displaced_indexes,
+            );
         }
         let keys: Vec<Hash> = records.iter().map(|(key, _)| *key).collect();
         let first_attempt = parking_lot::Mutex::new(Arc::into_inner(records));
         let take_records = || first_attempt.lock().take().unwrap_or_else(&create_records);
-        (self.write_records(take_records).await, self.billing.list_displaced_claims(keys.iter()))
+        let written = self.write_claim_records(take_records).await;
+        (written, self.billing.list_displaced_claims(keys.iter()))
     }
 
-    /// Waits for an owner that is only slow. A direct write contacts most nodes, so it would multiply
-    /// the load that delays the owner.
-    async fn call_owner(&self, owner: NodeIndex, request: WriteForGroup) -> Option<WrittenBatch> {
-        let mut call = std::pin::pin!(self.transport.call(owner, request, CALL_TIMEOUT));
+    /// Waits for a writer that is only slow. A direct write contacts most nodes, so it would multiply
+    /// the load that delays the writer.
+    async fn call_writer(&self, writer: NodeIndex, request: WriteForGroup) -> Option<WrittenBatch> {
+        let mut call = std::pin::pin!(self.transport.call(writer, request, CALL_TIMEOUT));
         loop {
-            match tokio::time::timeout(OWNER_CHECK_INTERVAL, &mut call).await {
+            match tokio::time::timeout(WRITER_CHECK_INTERVAL, &mut call).await {
                 Ok(reply) => return reply.ok()?,
-                Err(_) if self.transport.is_overdue(owner) => return None,
+                Err(_) if self.transport.is_overdue(writer) => return None,
                 Err(_) => {}
             }
         }
     }
 
     /// `None` if the further hop would cost more than the messages that it saves.
-    fn select_owner(&self, record_count: usize) -> Option<NodeIndex> {
+    fn select_writer(&self, record_count: usize) -> Option<NodeIndex> {
         let view = self.get_view();
         let node_count = view.members().len();
         if node_count.min(REPLICA_COUNT * record_count)
@@ -102,21 +113,31 @@ impl Worker {
             requests.push((records.iter().map(summarize).collect::<Vec<_>>(), sender));
             combined.extend(records);
         }
-        let Ok(replies) = self.write_records_once(combined).await else { return };
-        let mut replies = replies.records.into_iter();
+        let Ok(written) = self.write_records_once(combined).await else { return };
+        let (mut replies, mut range) = (written.records.into_iter(), 0..0);
         for (claims, sender) in requests {
+            range = range.end..range.end + claims.len();
+            let stray_indexes = written.stray_indexes.iter().filter(|index| range.contains(*index));
+            let stray_indexes = stray_indexes.map(|index| index - range.start).collect();
             let displaced_indexes =
                 self.billing.list_displaced_claims(claims.iter().map(|(key, _)| key));
             let changed_records = list_changed_records(&claims, &mut replies);
-            // A writer must have applied the fault before it reports the step.
+            // A sender must have applied the fault before it reports the step.
             if !changed_records.iter().any(|(_, record)| record.has_conflict()) {
-                sender.send(WrittenBatch { changed_records, displaced_indexes }).ok();
+                let bypassed_holders = written.bypassed_holders.clone();
+                let batch = WrittenBatch {
+                    changed_records,
+                    displaced_indexes,
+                    stray_indexes,
+                    bypassed_holders,
+                };
+                sender.send(batch).ok();
             }
         }
     }
 }
 
-/// Takes a reply for each of `claims`, and keeps those that tell their writer something.
+/// Takes a reply for each of `claims`, and keeps those that tell their sender something.
 fn list_changed_records(
     claims: &[(Hash, SmallVec<[Claim; 1]>)],
     replies: &mut impl Iterator<Item = StepRecord>,
