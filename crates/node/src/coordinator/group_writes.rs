@@ -7,6 +7,7 @@
 
 use super::Coordinator;
 use crate::rpc::{CALL_TIMEOUT, WriteForGroup, WrittenBatch};
+use crate::services::WritePacer;
 use hashfold_model::{Claim, Hash, NodeIndex, REPLICA_COUNT, StepRecord};
 use hashfold_replication::WrittenRecords;
 use smallvec::SmallVec;
@@ -95,14 +96,20 @@ impl Coordinator {
         receiver.await.ok()
     }
 
-    /// One write runs at a time, so a slower write makes the next one combine more batches.
+    /// A slower write makes the next one combine more batches.
     pub(super) async fn write_for_group(self, mut receiver: mpsc::UnboundedReceiver<QueuedBatch>) {
+        let pacer = WritePacer::new(1);
         while let Some(first) = receiver.recv().await {
             let node_count = self.view.borrow().members().len() as u32;
             tokio::time::sleep(COLLECTION_TIME_PER_NODE * node_count).await;
+            let permit = pacer.acquire_permit(node_count as usize).await;
             let mut batches = vec![first];
             batches.extend(std::iter::from_fn(|| receiver.try_recv().ok()));
-            self.write_combined_batches(batches).await;
+            let coordinator = self.clone();
+            self.tasks.spawn(async move {
+                coordinator.write_combined_batches(batches).await;
+                drop(permit);
+            });
         }
     }
 
@@ -113,7 +120,9 @@ impl Coordinator {
             requests.push((records.iter().map(summarize).collect::<Vec<_>>(), sender));
             combined.extend(records);
         }
+        let (record_count, start_time) = (combined.len(), tokio::time::Instant::now());
         let Ok(written) = self.write_records_once(combined).await else { return };
+        tracing::debug!(record_count, duration = ?start_time.elapsed(), "wrote for the group");
         let (mut replies, mut range) = (written.records.into_iter(), 0..0);
         for (claims, sender) in requests {
             range = range.end..range.end + claims.len();

@@ -9,6 +9,7 @@ mod logged_state;
 mod parts;
 mod records;
 mod speed;
+mod write_pacing;
 
 pub(crate) use await_memory::AwaitReservation;
 pub(crate) use graph_memory::{
@@ -17,6 +18,7 @@ pub(crate) use graph_memory::{
 };
 pub(crate) use holds::{Hold, Loans, Release};
 pub(crate) use parts::PendingParts;
+pub(crate) use write_pacing::WritePacer;
 
 use crate::component::Component;
 use crate::options::NodeOptions;

@@ -7,8 +7,9 @@
 
 use super::recording::CompletedStep;
 use super::{State, Worker, WorkerRun};
+use crate::services::WritePacer;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
-use tokio::{sync::Semaphore, time::timeout};
+use tokio::time::timeout;
 
 const INTERVAL_MS_PER_NODE: u64 = 2;
 const INTERVAL_BOUNDS_MS: (u64, u64) = (25, 400);
@@ -17,7 +18,7 @@ const MAX_BATCH_STEP_COUNT: usize = 8192;
 /// The end of a run is near when a batch has this many steps for each step that is left.
 const NEAR_END_FACTOR: usize = 8;
 const MIN_NEAR_END_STEP_COUNT: usize = 256;
-const MAX_CONCURRENT_BATCH_COUNT: usize = 2;
+const CONCURRENT_BATCH_COUNT: usize = 2;
 
 impl State {
     pub(super) fn add_to_batch(&mut self, step: CompletedStep) {
@@ -35,11 +36,11 @@ impl State {
 
 impl Worker {
     pub(super) async fn record_completed_steps(self) {
-        let permits = Arc::new(Semaphore::new(MAX_CONCURRENT_BATCH_COUNT));
+        let pacer = WritePacer::new(CONCURRENT_BATCH_COUNT);
         loop {
             self.completed_available.notified().await;
             self.wait_for_batch().await;
-            let permit = permits.clone().acquire_owned().await;
+            let permit = pacer.acquire_permit(self.get_view().members().len()).await;
             let mut completed = {
                 let mut state = self.state.lock();
                 state.is_batch_awaited = false;
