@@ -494,6 +494,11 @@ impl Ledger {
         self.price().saturating_add(self.waived.price + self.earlier_bill.waived.price)
     }
 
+    /// Of the executions that are free, but count toward a budget.
+    pub(crate) fn compute_unbilled_price(&self) -> u64 {
+        self.aborted_price.saturating_add(self.waived.price)
+    }
+
     pub fn exceeds_budget(&self) -> bool {
         let total = self.compute_spent_price().saturating_add(self.aborted_price);
         self.is_exhausted || self.budget.is_some_and(|budget| total > budget)

@@ -346,7 +346,9 @@ impl RunDriver {
 
     pub(super) fn handle_event(&mut self, event: Event, now: Instant) {
         match event {
-            Event::Report(..) if self.is_stopped() => self.reports.push_back(event),
+            Event::Report(..) | Event::Spending(..) if self.is_stopped() => {
+                self.reports.push_back(event)
+            }
             Event::Partition(event) => self.handle_partition_event(event),
             Event::Report(node, report) => {
                 self.last_report = now;

@@ -12,8 +12,8 @@ use hashfold_model::{
 };
 use hashfold_replication::TransferMeter;
 use hashfold_scheduler::{
-    AbortReason, Charge, Payer, Progress, RetryReason, RunContext, Spending, StepError,
-    StepResolution,
+    AbortReason, Charge, Payer, Progress, ROOT_PARTITION, RetryReason, RunContext, Spending,
+    StepError, StepResolution,
 };
 use parking_lot::Mutex;
 use std::sync::Arc;
@@ -200,9 +200,11 @@ impl Coordinator {
         Ok(locations)
     }
 
-    /// A budget must stop a recursion that began under an earlier root. Such a job has one partition.
+    /// A budget must stop a recursion that began under an earlier root. Under a budget, no other owner
+    /// is replaced.
     fn find_payer_node(&self, context: &RunContext, payer: Payer) -> NodeIndex {
-        let entry = context.budget.and_then(|_| self.control.find_unfinished_job(context.job));
+        let budget = context.budget.filter(|_| payer.ticket.run.partition == ROOT_PARTITION);
+        let entry = budget.and_then(|_| self.control.find_unfinished_job(context.job));
         entry.map_or(payer.owner, |entry| entry.coordinator)
     }
 

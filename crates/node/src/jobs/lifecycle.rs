@@ -40,6 +40,8 @@ enum Restart {
     LatePayment,
     /// It counts as a failure of the coordinator, since the job may be what stops the owners.
     LostPartition,
+    /// The partitions together may have spent more than the budget.
+    ExceededBudget,
 }
 
 /// Runs `future` until `timeout` after the job's cancellation.
@@ -72,18 +74,19 @@ impl Jobs {
             loop {
                 let suspect_count = self.get_faults().suspects().len();
                 tokio::select! {
-                    biased;
-                    () = self.fault_log.wait_for_new_suspect(suspect_count) => {}
-                    result = self.run_job(&entry, live, requires_whole_costs) => match result {
-                        Ok(()) => return,
-                        Err(Restart::NewDoubt | Restart::LatePayment) => {}
-                        Err(Restart::LostPartition) => return self.record_restart(&entry).await,
-                        Err(Restart::MissingCost) => {
-                            tracing::info!(job = %entry.id, "repeating the steps whose cost is unreachable");
-                            requires_whole_costs = true;
-                        }
-                    }
-                }
+                                    biased;
+                                    () = self.fault_log.wait_for_new_suspect(suspect_count) => {}
+                                    result = self.run_job(&entry, live, requires_whole_costs) => match result {
+                                        Ok(()) => return,
+                                        Err(Restart::NewDoubt | Restart::LatePayment) => {}
+                                        Err(Restart::ExceededBudget) => live.has_exceeded_budget.store(true, Ordering::Relaxed),
+                Err(Restart::LostPartition) => return self.record_restart(&entry).await,
+                                        Err(Restart::MissingCost) => {
+                                            tracing::info!(job = %entry.id, "repeating the steps whose cost is unreachable");
+                                            requires_whole_costs = true;
+                                        }
+                                    }
+                                }
             }
         };
         let coordinating = async {
@@ -146,7 +149,7 @@ impl Jobs {
                 tracing::info!(job = %entry.id, ?failure, "resuming a partitioned job");
                 Err(match failure {
                     PartitionFailure::MissingCost => Restart::MissingCost,
-                    _ => Restart::LostPartition,
+                    PartitionFailure::ExceededBudget => Restart::ExceededBudget, _ => Restart::LostPartition,
                 })
             }
             () = self.maintain_acceptance(entry, &graph, live, &acceptance) => Ok(()),
@@ -192,7 +195,8 @@ impl Jobs {
                     .prepare_job(description, context, None, Some(takeover), authorization)
                     .await?;
                 // One node can finish a job whose owners keep failing, or cannot reach one another.
-                driver.may_split &= entry.epoch < FIRST_DELAYED_EPOCH;
+                driver.may_split &= entry.epoch < FIRST_DELAYED_EPOCH
+                    && !live.has_exceeded_budget.load(Ordering::Relaxed);
                 Ok(PreparedJob { driver, start_time, verified_trees: None, memory })
             };
             match preparing.await {

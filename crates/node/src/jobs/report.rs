@@ -46,7 +46,7 @@ impl<'a> ProgressObserver<'a> {
     /// Returns whether the run must stop, since it has exceeded its budget or cannot be billed.
     pub fn observe(&mut self, progress: &mut Progress) -> bool {
         let now = Instant::now();
-        if now >= self.next_status {
+        if now >= self.next_status && !progress.exceeds_shared_budget() {
             self.next_status = now + self.sample_interval.min(MAX_STATUS_INTERVAL);
             self.update_status(progress);
         }

@@ -28,6 +28,8 @@ pub(super) struct LiveJob {
     pub is_from_earlier_process: bool,
     /// A run of this epoch has asked for the steps of earlier ones.
     pub has_taken_over: AtomicBool,
+    /// A partitioned run has, so the next runs are not partitioned.
+    pub has_exceeded_budget: AtomicBool,
     pub backoff_end_time: OnceLock<Instant>,
     /// The job has ended, or has another coordinator.
     superseded: CancellationToken,

@@ -87,6 +87,8 @@ pub struct SealPartition {
     pub shared_prefixes: BTreeSet<u64>,
     /// False for a cancelled job.
     pub includes_answers: bool,
+    /// The previous seals fit in the budget. See `Progress::allow_persistence`.
+    pub persists_outputs: bool,
 }
 define_rpc!(SealPartition, 482, Option<(Seal, PartitionSeal)>, Lane::Bulk);
 

@@ -115,3 +115,23 @@ async fn sample_of_the_merged_outcomes_finds_the_faulty_node() {
     let waiting = views.wait_for(|view| view.find_member(3).unwrap().is_suspect);
     assert!(tokio::time::timeout(Duration::from_secs(60), waiting).await.is_ok());
 }
+
+#[tokio::test(start_paused = true)]
+async fn budget_covers_all_partitions_together() {
+    for missing_price in [0, 1, 40] {
+        let mut cluster = Cluster::start_with_options(5, partition_every_job).await;
+        let mut lines = create_reduction(64, |index| format!("spin 100000 sum {}", 1000 * index));
+        lines.push(cluster.upload_module("toolbox").await);
+        let price = cluster.compute_price(&lines);
+        let options = JobOptions { budget: Some(price - missing_price), ..JobOptions::default() };
+        let report = run_job(&mut cluster, &lines, options).await;
+        assert!(count_partition_starts(&cluster) > 0);
+        match missing_price {
+            0 => cluster.assert_answers(&lines, &report),
+            _ => assert!(get_error(&report, 0).contains("budget"), "{}", get_error(&report, 0)),
+        }
+        let first_price = report.status.totals.price;
+        assert!((1..=price - missing_price).contains(&first_price), "{first_price} of {price}");
+        assert_eq!(first_price + cluster.run_checked(&lines).await.status.totals.price, price);
+    }
+}

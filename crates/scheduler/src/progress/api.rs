@@ -361,8 +361,9 @@ impl Progress {
     }
 
     pub fn count_finished_steps(&self) -> u64 {
-        let import_count =
-            self.boundary.as_ref().map_or(0, |boundary| boundary.settled_import_count);
+        // Under a budget only charged steps count, and no import is charged.
+        let boundary = self.boundary.as_ref().filter(|_| !self.has_shared_budget());
+        let import_count = boundary.map_or(0, |boundary| boundary.settled_import_count);
         self.billing.count_finished_steps(&self.dependencies) - import_count
     }
 

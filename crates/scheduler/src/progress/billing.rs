@@ -27,7 +27,8 @@ impl Billing {
             // An unpaid step has a resolved key and a computation hash.
             let unpaid_count =
                 dependencies.topology.order().len().saturating_sub(self.paid_step_count as usize);
-            self.ledger = Ledger::new(dependencies.context.budget, seed, 2 * unpaid_count);
+            let budget = dependencies.context.budget.filter(|_| !dependencies.has_shared_budget);
+            self.ledger = Ledger::new(budget, seed, 2 * unpaid_count);
             self.ledger.has_whole_costs = dependencies.context.requires_whole_costs;
             self.ledger.open_blocks(dependencies.steps.len(), self.adopted_blocks)
         });
@@ -145,6 +146,7 @@ impl Billing {
                 && !verification.has_required_check(dependencies, step)
         };
         dependencies.context.budget.is_some()
+            && !dependencies.has_shared_budget
             && (!self.is_covered(dependencies, step) || is_unchecked_failure())
     }
 

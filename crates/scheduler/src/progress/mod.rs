@@ -16,6 +16,7 @@ mod partitions;
 mod placement;
 mod reports;
 mod root;
+mod shared_budget;
 mod status;
 mod takeover;
 #[cfg(test)]

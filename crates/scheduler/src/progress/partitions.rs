@@ -43,6 +43,8 @@ impl Progress {
 
     /// Takes the plan and the exports of `partition`.
     pub(super) fn open_boundary(&mut self, partition: &mut Partition, epochs: &[Epoch]) {
+        self.dependencies.has_shared_budget = self.context().budget.is_some();
+        self.allow_persistence(false);
         self.boundary = Some(Box::new(Boundary::new(partition, epochs)));
         let Partition { imports, exports, shared_steps, plan, .. } = partition;
         imports.iter().for_each(|import| self.dependencies.steps[import.step].role = Role::Import);

@@ -41,10 +41,10 @@ impl Progress {
         counts.into_iter().max().unwrap_or(0)
     }
 
-    /// A budget needs one order of all charges, and a nested run one list of its keys.
+    /// A nested run needs one list of its keys.
     fn is_splittable(&self) -> bool {
         let context = self.context();
-        context.budget.is_none() && context.depth == 0 && !context.is_check
+        context.depth == 0 && !context.is_check
     }
 
     fn list_planned_steps(&self) -> Vec<PlannedStep> {

@@ -27,6 +27,8 @@ pub struct RunStatus {
     /// partition that charges it.
     pub execution_count: u64,
     pub price: u64,
+    /// Of the waived and aborted executions.
+    pub unbilled_price: u64,
     /// See [`crate::Ledger::lacks_cost`].
     pub lacks_cost: bool,
     pub blocker: Option<Blocker>,
@@ -59,6 +61,7 @@ impl Progress {
             assigned_step_count: self.count_assigned_steps(),
             execution_count: ledger.execution_count() - earlier_bill.execution_count,
             price: ledger.price() - earlier_bill.price,
+            unbilled_price: ledger.compute_unbilled_price(),
             lacks_cost: ledger.lacks_cost(),
             blocker: self.find_blocker(),
         };

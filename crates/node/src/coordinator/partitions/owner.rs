@@ -207,7 +207,7 @@ impl Owner {
                 self.driver.progress.reconfirm_outputs();
             }
             if !is_seal {
-                self.driver.partitions_mut().is_stopped = false;
+                self.driver.continue_partition();
                 if directive.requests_checks {
                     self.driver.progress.request_all_checks();
                 }

@@ -29,6 +29,10 @@ impl RunDriver {
     }
 
     pub(super) fn start_successor(&mut self, partition: PartitionIndex) {
+        // Running recursions would keep reporting their charges to the lost owner.
+        if self.progress.has_shared_budget() {
+            return self.fail_partitions(PartitionFailure::LostOwner);
+        }
         tracing::trace!(target: "mechanism", "replaced owner");
         let (index, owners) = (usize::from(partition), &self.partitions().owners);
         let description = self.root().remote_partitions[index - 1].description.clone();

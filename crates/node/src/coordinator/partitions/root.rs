@@ -34,6 +34,8 @@ pub(crate) enum PartitionFailure {
     DeepRecomputation,
     /// See `Ledger::lacks_cost`.
     MissingCost,
+    /// Only a run of the whole graph can choose the steps that the budget pays for.
+    ExceededBudget,
 }
 
 pub(super) struct RemotePartition {
@@ -221,7 +223,7 @@ impl RunDriver {
             return;
         }
         self.advance_directive();
-        self.partitions_mut().is_stopped = false;
+        self.continue_partition();
         if self.root().directive.requests_checks {
             self.progress.request_all_checks();
         }
@@ -287,6 +289,9 @@ impl RunDriver {
         let remote = &mut self.root_mut().remote_partitions[usize::from(partition) - 1];
         remote.is_complete = status.is_complete;
         self.progress.set_partition_status(partition, status.run);
+        if self.progress.exceeds_shared_budget() {
+            self.fail_partitions(PartitionFailure::ExceededBudget);
+        }
     }
 
     /// True for any driver but a root.

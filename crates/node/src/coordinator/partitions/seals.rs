@@ -5,7 +5,7 @@ use super::{PartitionFailure, list_epochs};
 use crate::coordinator::driver::RunDriver;
 use crate::rpc::partitions::{PartitionSeal, SealPartition};
 use futures::future::{FutureExt, TryFutureExt, try_join_all};
-use hashfold_scheduler::{JobSeal, Seal, SealRejection, combine_seals};
+use hashfold_scheduler::{Seal, SealRejection, combine_seals};
 use std::{collections::BTreeSet, time::Duration};
 use tokio::time::Instant;
 
@@ -43,14 +43,17 @@ impl RunDriver {
 
     async fn collect_seals(&mut self, includes_answers: bool) -> Option<u64> {
         let (mut shared_prefixes, mut delay) = (BTreeSet::new(), Duration::ZERO);
+        let mut persists_outputs = false;
         while !self.partition_failure.initialized() {
             self.stop_partition();
-            let replies = self.request_seals(includes_answers, &shared_prefixes);
+            let replies =
+                self.request_seals((includes_answers, persists_outputs), &shared_prefixes);
             let replies = self.serve_during(replies).await;
             let Some(replies) = replies.filter(|replies| !self.has_unreachable_owner(replies))
             else {
                 // The polls find the owner, and replace it. A cancelled job must execute nothing.
                 includes_answers.then_some(())?;
+                persists_outputs = false;
                 self.drive(|_| false).await;
                 continue;
             };
@@ -58,12 +61,23 @@ impl RunDriver {
             for (partition, reply) in (1..=u8::MAX).zip(&replies) {
                 self.apply_partition_status(partition, reply.status.clone());
             }
-            let (fault_count, own_seal) = self.create_seal(&shared_prefixes).await;
+            let (fault_count, own_seal) =
+                self.create_seal(&shared_prefixes, persists_outputs).await;
             let seals = Vec::from_iter([own_seal].into_iter().chain(remote_seals));
             let epochs = list_epochs(&self.partitions().owners);
             let combine = || combine_seals(&seals, &epochs, fault_count);
             match self.coordinator.run_in_place(self.progress.graph().step_count(), combine) {
-                Ok(seal) => return self.accept_seals(seal, replies).await.map(|()| fault_count),
+                Ok(seal) => {
+                    let defers_outputs =
+                        includes_answers && seal.is_finished && self.progress.has_shared_budget();
+                    self.progress.set_job_seal(Some(seal));
+                    if self.progress.exceeds_shared_budget() {
+                        self.progress.set_job_seal(None);
+                        self.fail_partitions(PartitionFailure::ExceededBudget);
+                    } else if !defers_outputs || std::mem::replace(&mut persists_outputs, true) {
+                        return self.accept_seals(replies).await.map(|()| fault_count);
+                    }
+                }
                 Err(SealRejection::SharedPrefixes(prefixes)) => shared_prefixes.extend(prefixes),
                 Err(SealRejection::MissingCost(_)) => {
                     self.fail_partitions(PartitionFailure::MissingCost)
@@ -89,7 +103,7 @@ impl RunDriver {
 
     fn request_seals(
         &mut self,
-        includes_answers: bool,
+        (includes_answers, persists_outputs): (bool, bool),
         shared_prefixes: &BTreeSet<u64>,
     ) -> impl Future<Output = Option<Vec<(Seal, PartitionSeal)>>> + use<> {
         self.advance_directive();
@@ -98,14 +112,20 @@ impl RunDriver {
             let shared_prefixes = shared_prefixes.clone();
             let create_request = move |run| {
                 let (directive, shared_prefixes) = (directive.clone(), shared_prefixes.clone());
-                SealPartition { run, directive, shared_prefixes, includes_answers }
+                SealPartition {
+                    run,
+                    directive,
+                    shared_prefixes,
+                    includes_answers,
+                    persists_outputs,
+                }
             };
             self.call_partition(partition, create_request, TRANSFER_TIMEOUT)
         };
         join_calls(self.list_remote_partitions().into_iter().map(call_partition).collect())
     }
 
-    async fn accept_seals(&mut self, seal: JobSeal, replies: Vec<PartitionSeal>) -> Option<()> {
+    async fn accept_seals(&mut self, replies: Vec<PartitionSeal>) -> Option<()> {
         self.root_mut().has_merged_answers = true;
         // Announcing and arbitrating a fault needs its step's ancestors.
         if replies.iter().any(|reply| reply.has_faults) {
@@ -117,8 +137,12 @@ impl RunDriver {
         root.confirmed_view_version =
             replies.iter().map(|reply| reply.confirmed_view_version).min();
         replies.into_iter().for_each(|reply| self.progress.merge_outcomes(reply.answers));
-        self.progress.set_job_seal(Some(seal));
         Some(())
+    }
+
+    pub(super) fn continue_partition(&mut self) {
+        self.partitions_mut().is_stopped = false;
+        self.progress.allow_persistence(false);
     }
 
     fn stop_partition(&mut self) {
@@ -126,7 +150,15 @@ impl RunDriver {
         self.partitions_mut().is_stopped = true;
     }
 
-    async fn create_seal(&mut self, shared_prefixes: &BTreeSet<u64>) -> (u64, Seal) {
+    async fn create_seal(
+        &mut self,
+        shared_prefixes: &BTreeSet<u64>,
+        persists_outputs: bool,
+    ) -> (u64, Seal) {
+        self.progress.allow_persistence(persists_outputs);
+        if persists_outputs {
+            self.flush_outputs().await;
+        }
         self.flush_records().await;
         self.reconfirm_outputs();
         let (fault_count, step_count) = (self.apply_faults(), self.progress.demanded_steps().len());
@@ -143,7 +175,7 @@ impl RunDriver {
         if request.includes_answers {
             self.progress.queue_remaining_origins();
         }
-        let (_, seal) = self.create_seal(&request.shared_prefixes).await;
+        let (_, seal) = self.create_seal(&request.shared_prefixes, request.persists_outputs).await;
         let answers = request.includes_answers.then(|| self.progress.export_output_outcomes());
         let reply = PartitionSeal {
             status: self.create_partition_status(false),

@@ -74,6 +74,8 @@ pub(super) struct Dependencies {
     pub local_node: NodeIndex,
     pub steps: StepTable,
     pub outputs: Outputs,
+    /// The run is a partition of a job with a budget.
+    pub has_shared_budget: bool,
     /// See [`Self::await_logged_inputs`].
     pub logged_inputs: Vec<StepIndex>,
     /// This many demanded steps, from the first, are known to have an outcome or an error.
@@ -100,6 +102,7 @@ impl Dependencies {
             topology,
             context,
             local_node,
+            has_shared_budget: false,
             logged_inputs: Vec::new(),
             closed_demand_count: 0,
             new_records: Vec::new(),
@@ -162,7 +165,10 @@ impl Dependencies {
 
     pub fn are_outputs_complete(&mut self) -> bool {
         while let Some(step) = self.outputs.find_first_open()
-            && (self.steps[step].is_import() || self.is_output_complete(step))
+            && let state = &self.steps[step]
+            && (state.is_import()
+                || self.is_output_complete(step)
+                || self.outputs.is_deferred() && state.is_settled() && !state.is_lost())
         {
             self.outputs.close_first();
         }

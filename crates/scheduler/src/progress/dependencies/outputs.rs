@@ -8,11 +8,13 @@ pub(crate) struct Outputs {
     /// This many of `steps`, from the first, are known to be complete.
     complete_count: usize,
     unpersisted: Vec<StepIndex>,
+    /// No output may become durable yet.
+    is_deferred: bool,
 }
 
 impl Outputs {
     pub fn new(steps: Vec<StepIndex>) -> Self {
-        Self { steps, complete_count: 0, unpersisted: Vec::new() }
+        Self { steps, complete_count: 0, unpersisted: Vec::new(), is_deferred: false }
     }
 
     pub fn steps(&self) -> &[StepIndex] {
@@ -21,6 +23,14 @@ impl Outputs {
 
     pub fn find_first_open(&self) -> Option<StepIndex> {
         self.steps.get(self.complete_count).copied()
+    }
+
+    pub fn is_deferred(&self) -> bool {
+        self.is_deferred
+    }
+
+    pub fn set_deferred(&mut self, is_deferred: bool) {
+        (self.is_deferred, self.complete_count) = (is_deferred, 0);
     }
 
     pub fn close_first(&mut self) {
@@ -48,6 +58,9 @@ impl Outputs {
     }
 
     pub fn take_unpersisted(&mut self, table: &StepTable) -> Vec<StepIndex> {
+        if self.is_deferred {
+            return Vec::new();
+        }
         // A lost value is queued again when it has been recomputed.
         self.unpersisted.retain(|step| !table[*step].is_lost());
         std::mem::take(&mut self.unpersisted)

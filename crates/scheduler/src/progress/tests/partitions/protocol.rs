@@ -51,11 +51,18 @@ fn map_has_ranges_of_consecutive_homes_with_similar_step_counts() {
 }
 
 #[test]
-fn run_with_a_budget_is_not_split() {
-    let mut workload = Workload::create_chain(20);
-    assert!(workload.plan_run().create_partition_map(3).count_partitions() > 2);
-    workload.context.budget = Some(1000);
-    assert_eq!(workload.plan_run().create_partition_map(3).count_partitions(), 1);
+fn output_under_a_shared_budget_becomes_durable_only_when_allowed() {
+    let mut workload = Workload::create_chain(2);
+    workload.context.budget = Some(1);
+    let mut cluster = Cluster::new(workload, Some(PartitionMap(vec![0, 1])), 0);
+    cluster.drive_until_idle();
+    let seal = cluster.seal_job().unwrap();
+    assert!(seal.is_finished);
+    cluster.owners[0].run.set_job_seal(Some(seal));
+    assert!(cluster.owners[0].run.exceeds_shared_budget());
+    let run = &mut cluster.owners[1].run;
+    run.allow_persistence(true);
+    assert_eq!((run.is_finished(), run.take_unpersisted_outputs()), (false, vec![1]));
 }
 
 #[test]
