@@ -148,10 +148,10 @@ impl Jobs {
         };
         let listing = self.run_detached(self.clone().list_checked_inputs(tenant, graph.clone()));
         let (prepared, inputs) = tokio::join!(biased; preparing, listing);
-        let mut confirming = None;
+        let mut unconfirmed_inputs = None;
         let authorizing = async {
             let ((driver, LocatedInputs { trees, unconfirmed }), mut inputs) = (prepared?, inputs?);
-            confirming = self.storage.confirm_job_inputs(tenant, unconfirmed);
+            unconfirmed_inputs = Some(unconfirmed);
             if !options.is_evaluation {
                 self.storage.check_queue_memory(&driver.progress, memory.size_bytes)?;
             }
@@ -160,6 +160,13 @@ impl Jobs {
             Ok::<_, JobError>((PreparedJob { driver, start_time, verified_trees, memory }, inputs))
         };
         let mut authorized = authorizing.await;
+        // Every worker waits for the partitions, so they precede the confirmation, which contacts
+        // every node.
+        if let (Ok((prepared, _)), Some(_)) = (&mut authorized, &storing) {
+            prepared.driver.start_provisional_owners().await;
+        }
+        let confirming =
+            unconfirmed_inputs.and_then(|inputs| self.storage.confirm_job_inputs(tenant, inputs));
         let attachment = match storing {
             Some(storing) => match &mut authorized {
                 Ok((prepared, _)) => prepared.driver.assign_during(storing).await,

@@ -1,7 +1,7 @@
 //! Assigns each step to a partition.
 
 use super::PlannedStep;
-use hashfold_model::{Map, NodeIndex, StepIndex};
+use hashfold_model::StepIndex;
 use serde::{Deserialize, Serialize};
 
 pub type PartitionIndex = u8;
@@ -21,21 +21,20 @@ impl PartitionMap {
         if range_count == 0 {
             return Self(partitions);
         }
-        let mut step_counts: Map<NodeIndex, usize> = Map::default();
-        plan.iter().for_each(|planned| *step_counts.entry(planned.home).or_default() += 1);
-        let mut step_counts = Vec::from_iter(step_counts);
-        step_counts.sort_unstable();
-        let mut home_partitions = Map::default();
+        let node_count = plan.iter().map(|planned| planned.home as usize + 1).max().unwrap_or(0);
+        let mut step_counts = vec![0; node_count];
+        plan.iter().for_each(|planned| step_counts[planned.home as usize] += 1);
+        let mut home_partitions = vec![ROOT_PARTITION; node_count];
         let (mut earlier_count, mut previous_range, mut partition) = (0, None, ROOT_PARTITION);
-        for (home, count) in step_counts {
+        for (home, count) in step_counts.into_iter().enumerate().filter(|(_, count)| *count > 0) {
             // A home belongs to the range of its median step. An empty range gets no index.
             let range = (earlier_count + count / 2) * usize::from(range_count) / plan.len();
             partition += u8::from(previous_range.replace(range) != Some(range));
-            home_partitions.insert(home, partition);
+            home_partitions[home] = partition;
             earlier_count += count;
         }
         for planned in plan {
-            partitions[planned.step as usize] = home_partitions[&planned.home];
+            partitions[planned.step as usize] = home_partitions[planned.home as usize];
         }
         Self(partitions)
     }

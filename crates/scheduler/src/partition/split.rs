@@ -134,7 +134,8 @@ pub(crate) fn split_graph(
     let mut global_exports = Vec::new();
     for (index, partition) in (0..=PartitionIndex::MAX).zip(&mut partitions) {
         partition.index = index;
-        partition.global_steps.sort_unstable();
+        // Only the imports are out of order, and a stable sort merges the runs between them.
+        partition.global_steps.sort();
         partition.global_steps.dedup();
         let steps = &partition.global_steps;
         (0..).zip(steps).for_each(|(local, global)| local_steps[*global as usize] = local);

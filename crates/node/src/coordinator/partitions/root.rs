@@ -7,7 +7,7 @@ use crate::rpc::CALL_TIMEOUT;
 use crate::rpc::partitions::{
     Directive, PartitionSpec, PartitionStart, PartitionStatus, PollPartition, StartPartition,
 };
-use futures::future::{BoxFuture, FutureExt, Shared, ready};
+use futures::future::{BoxFuture, FutureExt, Shared, join_all, ready};
 use hashfold_model::NodeIndex;
 use hashfold_scheduler::{
     Epoch, Manifest, Partition, PartitionIndex, PartitionLayout, ROOT_PARTITION, RunId, RunOwner,
@@ -24,6 +24,9 @@ const CROSSINGS_PER_MIN_STEP_COUNT: usize = 16;
 pub(super) const TRANSFER_TIMEOUT: Duration = Duration::from_secs(60);
 /// The root's successor continues the partitions only if one of these owners survives.
 const LAYOUT_COPY_COUNT: PartitionIndex = 3;
+
+/// A slow owner delays `Start` by at most this long.
+const START_WAIT_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// Why the job must be resumed from its records.
 #[derive(Clone, Copy, Debug)]
@@ -109,6 +112,14 @@ impl RunDriver {
 
     pub(super) fn fail_partitions(&self, failure: PartitionFailure) {
         self.partition_failure.set(failure).ok();
+    }
+
+    /// Splits the run before `Start`, if it is large enough, and waits briefly until the owners have it.
+    pub async fn start_provisional_owners(&mut self) {
+        self.split_run(true);
+        let Some(root) = self.find_root() else { return };
+        let starts = join_all(root.remote_partitions.iter().map(|remote| remote.start.clone()));
+        tokio::time::timeout(START_WAIT_TIMEOUT, starts).await.ok();
     }
 
     /// Splits the run if its first plan is large enough. Call it before each `poll_assignment`.

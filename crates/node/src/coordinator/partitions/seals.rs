@@ -126,6 +126,7 @@ impl RunDriver {
     }
 
     async fn accept_seals(&mut self, replies: Vec<PartitionSeal>) -> Option<()> {
+        tracing::debug!(job = %self.progress.context().job, "sealed the partitions");
         self.root_mut().has_merged_answers = true;
         // Announcing and arbitrating a fault needs its step's ancestors.
         if replies.iter().any(|reply| reply.has_faults) {
