@@ -9,7 +9,7 @@ use hashfold_archive::{
 };
 use hashfold_control::{Command, JobEntry, MembershipCommand};
 use hashfold_model::{Coverage, Graph, Hash, JobId, Member};
-use hashfold_scheduler::{Progress, StepResolution};
+use hashfold_scheduler::Progress;
 use hashfold_transport::watch;
 use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -66,14 +66,6 @@ impl Acceptance {
             std::future::pending().await
         }
     }
-}
-
-fn sum_output_bytes(progress: &Progress) -> u64 {
-    let sizes = progress.outputs().iter().filter_map(|step| match progress.get_resolution(*step) {
-        StepResolution::Settled(outcome) => Some(outcome.get_value()?.size),
-        _ => None,
-    });
-    sizes.fold(0, u64::saturating_add)
 }
 
 /// `log_index` is that of the placement before `coverage` was built.
@@ -138,7 +130,7 @@ impl Jobs {
     ) {
         live.acceptance_requested.notify_one();
         live.status.lock().waiting_for = Some("the packs of its inputs".into());
-        let (graph, output_bytes) = (progress.graph().clone(), sum_output_bytes(progress));
+        let (graph, output_bytes) = (progress.graph().clone(), progress.sum_output_bytes());
         tokio::select! {
             biased;
             () = self.wait_for_accept_entry(entry) => return,

@@ -112,7 +112,20 @@ async fn a_long_job_packs_its_inputs_and_finishes_after_the_loss_of_a_minority()
 
 #[tokio::test(start_paused = true)]
 async fn a_short_job_packs_its_inputs_if_its_outputs_are_larger() {
-    let mut cluster = Cluster::start_with_options(7, lower_packing_threshold).await;
+    check_job_with_large_outputs(lower_packing_threshold).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_partitioned_job_packs_its_inputs_if_its_outputs_are_larger() {
+    check_job_with_large_outputs(|options| {
+        lower_packing_threshold(options);
+        crate::partitioned_jobs::partition_every_job(options);
+    })
+    .await;
+}
+
+async fn check_job_with_large_outputs(configure: fn(&mut NodeOptions)) {
+    let mut cluster = Cluster::start_with_options(7, configure).await;
     let lines = upload_inputs(&mut cluster, "concatenate").await;
     let entry = submit_until_accepted(&mut cluster, &lines).await;
     assert!(!has_output_coverage(&entry));

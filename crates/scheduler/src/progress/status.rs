@@ -1,6 +1,6 @@
 //! Sums up a run for its job's status and report. On a root, the sums cover every partition.
 
-use super::Progress;
+use super::{Progress, StepResolution};
 use crate::{Bill, WaitReason, WorkerStatus};
 use hashfold_model::{Hash, NodeIndex, Operation};
 use serde::{Deserialize, Serialize};
@@ -32,6 +32,8 @@ pub struct RunStatus {
     /// See [`crate::Ledger::lacks_cost`].
     pub lacks_cost: bool,
     pub blocker: Option<Blocker>,
+    /// See [`Progress::sum_output_bytes`]. Only the owner of a complete partition sets it.
+    pub output_bytes: u64,
 }
 
 impl RunStatus {
@@ -64,6 +66,7 @@ impl Progress {
             unbilled_price: ledger.compute_unbilled_price(),
             lacks_cost: ledger.lacks_cost(),
             blocker: self.find_blocker(),
+            output_bytes: 0,
         };
         let partitions = self.root.iter().flat_map(|root| &root.statuses);
         partitions.for_each(|other| status.add_status(other));
@@ -71,6 +74,18 @@ impl Progress {
             (status.execution_count, status.price) = (seal.bill.execution_count, seal.bill.price);
         }
         status
+    }
+
+    /// The size of the settled outputs. On a root it includes those of the complete partitions.
+    pub fn sum_output_bytes(&self) -> u64 {
+        let sizes = self.outputs().iter().filter_map(|step| match self.get_resolution(*step) {
+            StepResolution::Settled(outcome) if !self.is_import(*step) => {
+                Some(outcome.get_value()?.size)
+            }
+            _ => None,
+        });
+        let partitions = self.root.iter().flat_map(|root| &root.statuses);
+        sizes.chain(partitions.map(|status| status.output_bytes)).fold(0, u64::saturating_add)
     }
 
     fn find_blocker(&self) -> Option<Blocker> {

@@ -230,8 +230,12 @@ impl Owner {
 
 impl RunDriver {
     pub(super) fn create_partition_status(&self, is_complete: bool) -> PartitionStatus {
+        let mut run = self.progress.compute_status();
+        if is_complete {
+            run.output_bytes = self.progress.sum_output_bytes();
+        }
         PartitionStatus {
-            run: self.progress.compute_status(),
+            run,
             is_complete,
             unreachable_peers: self.partitions().unreachable_peers.clone(),
             has_deep_recomputation: self.progress.has_deep_recomputation(),
