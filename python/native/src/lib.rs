@@ -232,7 +232,8 @@ impl Connection {
     }
 
     fn get_cluster_status(&self, python: Python<'_>) -> PyResult<String> {
-        self.run_request(python, None, async |client| client.get_cluster_status().await).map(encode_json)
+        self.run_request(python, None, async |client| client.get_cluster_status().await)
+            .map(encode_json)
     }
 
     fn cancel_job(&self, python: Python<'_>, job: &str) -> PyResult<String> {
