@@ -157,6 +157,8 @@ pub struct Ledger {
     payment_count: u32,
     /// They count toward the budget. A payment moves them to `earlier_bill`.
     waived: WaivedTotals,
+    /// Those of `waived`, with their prices.
+    waived_keys: Vec<(Hash, u64)>,
     lacks_cost: bool,
     /// The run reports the cost of each unpaid answer, so another run would find no further cost.
     pub(crate) has_whole_costs: bool,
@@ -400,6 +402,7 @@ impl Ledger {
                 (PaymentStatus::Unknown, Some(execution)) => {
                     self.waived.execution_count += 1;
                     self.waived.price += execution.usage.compute_price();
+                    self.waived_keys.push((key, execution.usage.compute_price()));
                     self.remove_charge(index);
                 }
                 (PaymentStatus::Unknown, None) => {}
@@ -466,7 +469,7 @@ impl Ledger {
             indexes.append(&mut statement.entry_indexes);
         }
         if !paid_indexes.is_empty() {
-            self.waived = WaivedTotals::default();
+            (self.waived, self.waived_keys) = Default::default();
         }
         paid_indexes.into_iter().for_each(|index| self.remove_charge(index));
         self.repeat_claims(contested_indexes);
@@ -546,8 +549,8 @@ impl Ledger {
         self.payment_count
     }
 
-    pub(crate) fn waived(&self) -> WaivedTotals {
-        self.waived
+    pub(crate) fn waived_keys(&self) -> &[(Hash, u64)] {
+        &self.waived_keys
     }
 
     pub fn earlier_bill(&self) -> &Bill {

@@ -4,7 +4,7 @@
 //! therefore keeps a payer when any of their owners is replaced.
 
 use super::{Epoch, PartitionIndex};
-use crate::{Bill, Ledger};
+use crate::{Bill, Ledger, WaivedTotals};
 use hashfold_model::{Hash, PricedExecution, Set, StatementId};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -33,6 +33,8 @@ pub(crate) struct SealedCharges {
     exclusive_bill: Bill,
     exclusive_prefixes: Vec<u64>,
     shared_charges: Vec<(Hash, KeyCharge)>,
+    /// With their prices. Only an outage causes any, so they are listed in full.
+    waived_keys: Vec<(Hash, u64)>,
     /// The answered applications, less one for each exclusive key that is described.
     uncharged_step_count: u64,
 }
@@ -66,9 +68,10 @@ impl SealedCharges {
             conflicting_claims,
             payment_count: ledger.payment_count(),
             lacks_cost: ledger.lacks_cost(),
-            exclusive_bill: Bill { waived: ledger.waived(), ..Bill::default() },
+            exclusive_bill: Bill::default(),
             exclusive_prefixes: Vec::new(),
             shared_charges: Vec::new(),
+            waived_keys: ledger.waived_keys().to_vec(),
             uncharged_step_count: answered_step_count,
         };
         for (key, execution) in ledger.iterate_charges() {
@@ -171,6 +174,8 @@ pub fn combine_seals(
     for charge in shared_charges.into_values() {
         charge.add_to_totals(&mut job.bill, &mut job.uncharged_step_count);
     }
+    job.bill.waived =
+        sum_waivers(seals.iter().map(|seal| &seal.charges.waived_keys[..]), &job.key_prefixes);
     // The control log voids conflicting claims, so a sibling's statement must not be among them.
     job.statements.iter().for_each(|statement| _ = conflicting_claims.remove(statement));
     job.conflicting_claims = conflicting_claims.into_iter().collect();
@@ -208,4 +213,29 @@ fn check_exclusive_prefixes(seals: &[Seal]) -> Result<(), SealRejection> {
     let groups = prefixes.chunk_by(u64::eq).filter(|group| group.len() > 1);
     let repeated: BTreeSet<u64> = groups.map(|group| group[0]).collect();
     if repeated.is_empty() { Ok(()) } else { Err(SealRejection::SharedPrefixes(repeated)) }
+}
+
+/// Counts each waived key once, unless another partition charges it.
+fn sum_waivers<'a>(
+    partitions: impl Iterator<Item = &'a [(Hash, u64)]>,
+    charged_prefixes: &[u64],
+) -> WaivedTotals {
+    let mut prices: BTreeMap<u64, u64> =
+        partitions.flatten().map(|(key, price)| (key.get_prefix(), *price)).collect();
+    charged_prefixes.iter().for_each(|prefix| _ = prices.remove(prefix));
+    let price = prices.values().copied().fold(0, u64::saturating_add);
+    WaivedTotals { execution_count: prices.len() as u64, price }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn key_is_waived_once_unless_a_partition_charges_it() {
+        let [shared, own, charged] = [1, 2, 4].map(|price| (Hash([price; 32]), u64::from(price)));
+        let partitions: [&[_]; 2] = [&[shared, own], &[shared, charged]];
+        let totals = sum_waivers(partitions.into_iter(), &[charged.0.get_prefix()]);
+        assert_eq!((totals.execution_count, totals.price), (2, 3));
+    }
 }
