@@ -28,6 +28,7 @@ Start with [the main design decisions](design.md). [Assumptions](assumptions.md)
 - [Surveys](surveys.md): finding lost values before planning again.
 - [Placement by resources](placement-by-resources.md): advertised memory and disk, and what fills a disk.
 - [The parts of a run](progress-parts.md): splitting `Progress` by concern.
+- [Taking over a running job](takeover.md): replayed reports, replaced owners, and probes.
 - [Partitions of a run](partitions.md): imports, messages between owners, and seals.
 - [A worker's messages](worker-messages.md): subscriptions, homes of shards, and values across partitions.
 - [Typed aborts](typed-aborts.md): reasons instead of messages.

@@ -1,0 +1,86 @@
+# Taking over a running job
+
+## The problem
+
+Losing a job's coordinator cost 1.5 to 3.5 times the makespan, although no worker had lost anything.
+
+- Workers dropped a run when its coordinator was marked down. A job of four long steps took 17.7 s instead of 9.6 s after a pause of 1.5 s
+  of a coordinator without slots.
+- The successor treated the job's own records as another job's: it read, rewrote and claimed each again. With 200,000 steps on 100 local
+  nodes, that took 136,908 `ReadRecords` requests instead of 1,650, and 103,000 steps executed again.
+
+## The design
+
+A `RunId` names a plan and a partition. Each assignment carries the run's *owner* and its epoch. A root's epochs begin at its job's epoch
+times 65,536, so they exceed every epoch of its predecessors.
+
+| lost | response | code in `crates/node/src` |
+| --- | --- | --- |
+| Any owner, seen by a worker | The run is *orphaned*: it executes and records, but sends no report. It ends with the job, with a new suspect, or after 30 s. | `worker/takeover.rs` |
+| The coordinator of a whole run | The successor asks the workers for the run's name, and sends `AdoptRun`. Each replays its reports and lists its steps. Only the other steps are looked up and planned. | `coordinator/takeover.rs` |
+| An owner | The root sends the partition to another node, which adopts the workers in the same way. The next directive tells the peers, which repeat their entries. | `coordinator/partitions/replacement.rs` |
+| The root of partitions | The successor sends `AdoptOwners`, gets the partition map from one of three owners, and splits the graph as before. The owners keep their state. | `coordinator/partitions/adoption.rs` |
+| A node that the log still lists as up | A call that is 0.4 s late starts a probe. After 0.8 s without an answer, the caller avoids the node. | `coordinator/probes.rs` |
+
+**No report is lost.** A worker changes its owner and takes its snapshot under the lock under which it retains reports. So a finished step is
+in the replay, or is reported to the successor. A worker that was not adopted starts a new session at its next assignment.
+
+**No step is in two snapshots.** A handover between different epochs is dropped, and an adopted worker hands nothing over until its next
+assignment. Otherwise a step could finish unreported on its receiver, which would then ignore every repetition of its binding.
+
+**Fencing.** A worker refuses the assignments of an earlier epoch and ignores its `EndRun`, and an owner does the same with a root. A root that
+the log has replaced ends nothing, since it may wake before its successor has adopted the workers.
+
+**Memory.** Reports are retained in their wire encoding, under one limit for each node: an eighth of the memory for graphs. The successor finds
+the steps beyond it in the records.
+
+**Bills.** The successor adopts the statements under which the workers have claimed keys, so a replayed execution needs no write.
+
+| hazard | response |
+| --- | --- |
+| A worker that was not adopted has claimed keys in a block. | Every step that no worker mentions counts as having an unreported execution. |
+| The predecessor withdrew a block, and paid for its keys under another statement. | Any payment of the job withdraws the adopted blocks. |
+| The members changed after a worker's claim. | Each worker names the placement in which its session began. If one is not current, the blocks are withdrawn. |
+| A step reported its thunks' charges to the predecessor, and then aborts. No record leads to them. | An adopted step that aborts is executed once more. |
+| A recursion under a budget reports to the lost root. | It reports to the coordinator that the log names. |
+
+**Crash loops.** A root replaces two owners, and one more for every two partitions. A further loss restarts the job, which counts toward its backoff.
+
+**False verdicts.** A probe uses the urgent lane, which has its own thread, so a node that is only busy answers. Its timeout counts sleeps,
+so a paused caller blames nobody. A node runs at most eight probes, and avoids at most a sixteenth of the members. Each verdict that a later
+answer refutes doubles the timeout for a minute, up to sixteenfold.
+
+## Options
+
+These were decided by reasoning. Only the chosen ones were built.
+
+| question | chosen | rejected |
+| --- | --- | --- |
+| A run's name | The plan's origin and serial, which the successor learns from any worker. | The job's ID. A restart after a new suspect, a second split and a rejected submission with that ID would share it. |
+| A worker that cannot report to a live owner | It starts a new session when that owner calls. | Sending the reports later. Over a one-way link, the owner would wait for ever. |
+| The root's loss | Keeping the owners. | Replacing them all, which is less code, but writes every computation record again. |
+| The partition map | A copy on three owners. | An attachment, which costs syncs and a log entry in every large job. |
+| Replayed outputs | They are made durable again. | Trusting `is_durable`. The successor has not followed the failures since. |
+
+## Measurements
+
+`audit --data-size 50MB --nodes 8 --slots 1 --kill 1` has 200,000 steps. These are medians of three alternating runs on a loaded machine.
+The earlier binary was a release build without partitions, and the later one a test build with them, so compare within a row.
+
+| | CPU µs a step, without and with the root's loss | repeated executions | seconds, without and with it |
+| --- | --- | --- | --- |
+| Before | 67, 128 | 44,353 | 2.19, 4.02 |
+| After | 86, 101 | 107 | 2.83, 2.91 |
+
+`crates/node/tests/cluster/takeover.rs` crashes, restarts and isolates roots and owners, and counts the executions. Of 1,800 simulated seeds,
+a third of them with probes short enough to give false verdicts, one failed: two partitions had waived the same key, which then counted twice.
+
+## What still restarts
+
+- The steps and thunks of the lost node itself, and the checks of `--execute-twice` that the lost owner had ordered.
+- Everything, if the root fails before any worker has heard of `Start`, if it fails together with the first three owners, after a new suspect,
+  or if the successor starts more than 30 s later, as after a long backoff.
+- Everything unfinished, if an owner is lost under a budget, during a cancellation, or after the root has accepted the seals.
+
+A successor of an owner writes its partition's computation records again, since it cannot tell which were acknowledged. Only the log detects the
+loss of a root, which takes 5 s on 1,000 nodes.
