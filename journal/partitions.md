@@ -3,19 +3,27 @@
 ## The problem
 
 One node plans, assigns, settles and bills every step of a job. With 200,000 steps on 240 machines it is saturated for 2.5 s.
-In the intended design, that node is the *root*: it plans once and splits the plan, and about √N *owners* each run a `Progress` for one
-*partition*. The scheduler's state machines for this exist. **No node uses them yet.**
+Now that node is the *root*: it plans once and splits the plan, and about √N *owners* each run a `Progress` for one *partition*.
 
 ## The design as built
 
-| file in `crates/scheduler/src` | job |
+| file | job |
 | --- | --- |
 | `partition/map.rs` | Cuts the homes into consecutive ranges with similar step counts. Steps that are settled or have no home form partition 0. |
 | `partition/split.rs` | Builds each `Partition`: a graph with local indexes, homes, ranks, imports and exports. |
 | `partition/exchange.rs` | Delivers entries between two owners in order and once, with epochs and sequence numbers. |
 | `partition/seals.rs` | Accepts or rejects a set of seals, and charges each key once. |
 | `progress/boundary.rs` | Applies and queues `Settled`, `Failed`, `Demand` and `Disagreement`. |
-| `progress/partitions.rs` | Has the methods that the root and the owners call. |
+| `progress/partitions.rs`, `root.rs` | Have the methods that the owners and the root call. |
+| `progress/merging.rs`, `status.rs` | Copy outcomes and totals from the owners to the root. |
+| `progress/shared_budget.rs` | Compares the sum of all partitions with a budget. |
+| The node's `coordinator/partitions` | Starts, polls, seals and ends the owners, and carries their entries. |
+
+**The root** keeps its `Progress` of the whole graph as partition 0. The planned steps become imports in place, and its topology is cut down
+to its own steps. Its memo hits, inheritance and ledger therefore stay as they are, and a job has one lifecycle with or without partitions.
+
+**Polls and seals.** The root long-polls each owner with a numbered directive, and only replies to the latest one count. A seal stops an owner:
+it defers its workers' reports but still exchanges entries, so the entries come to an end even in a cancelled job. A later poll continues it.
 
 **Imports.** A step of another partition has `Role::Import`, its computation hash, and an empty collection as a placeholder operation.
 The target of a lazy edge is an import that nothing demands. A partition also lists its paid steps, since a payment covers ancestors in
@@ -24,8 +32,10 @@ any partition. Entries use global step indexes, and an error keeps its global ca
 **Demands.** Both owners assume a demand for an import with a planned consumer, so a job without losses sends one entry for each import.
 An importer surveys a doubtful value itself. If no node lends it, it sends `Demand`, and the exporter recomputes it and repeats `Settled`.
 
-**Records.** An entry leaves only after the records that were queued before it are acknowledged (I7). The driver takes a watermark with
-each batch of records, and releases it afterwards. Only the exporter records a disagreement about a step.
+A demand carries its depth in a chain of demands. Beyond eight, the job is resumed: the settled steps are then all the root's, and one survey finds them.
+
+**Records.** An entry waits for no record. A report implies that the execution is recorded, and every seal follows the owner's last write.
+Only the exporter records a disagreement about a step.
 
 **Epochs.** A message counts only if the epochs of both owners are current. A new owner starts from the `Partition` with a new ledger.
 Its peers replay their entries, and demand again every import that its predecessor had closed.
@@ -42,6 +52,12 @@ every used import repeated by its current exporter, and no unreachable cost. It 
 | A message after a gap | Dropped, and sent again from the last acknowledgement. | A reorder buffer, which one call in flight for each peer makes unnecessary. |
 | Exports | A set beside the step table, which is empty in other runs. | A `Role`: an output can be an export too. |
 | An import's operation | A placeholder. | A variant of `Operation`, which is a stored and hashed type. |
+| The root's partition | The whole graph, converted in place. | A graph with local indexes. Records, publications and inheritance would be applied twice, and reports, thunks and arbitrations need the whole graph anyway. |
+| Samples and manifests | The root collects all outcomes after `Finish`, and continues as without partitions. That took 0.15 s for 200,000 steps on one core, outside the makespan. | Owners sample. A check cannot recompute an evicted import, and the end of a sample would need a protocol. |
+| Lost inputs | Owners ask the root, which has the literals and lazy thunks. | Each owner restores. Overlapping restorations had already moved 340 GB for 16 GB. |
+| Budgets | The run settles only if all of it fits, and outputs become durable after that check. Otherwise one node resumes the job from its records. | Leases of credits. They need recalls, duplicate removal before a stop, and exports that wait for coverage, all to speed up jobs that fail. |
+| Who writes a group's records | The rotating writer of the grid row, now for coordinators too. It replaced their delegates. | The run's owner, which is also a worker. Small and nested runs would still need the rotation. |
+| Owners that keep failing | From the job's third epoch, one node coordinates. | Splitting forever, which never ends if two owners cannot reach each other. |
 
 These were decided by reasoning. Only the chosen options were built.
 
@@ -65,11 +81,16 @@ that only blocked outputs need, as any later plan of an unpartitioned run does.
 | Siblings' statements look like rivals | `combine_seals` removes them. Tested. |
 | Ancestors become free when their owner is replaced | `UnconfirmedImport`. Tested. |
 | A fault races with a seal | `SequenceMismatch`. Tested. |
-| Adopted blocks have unreported claims | A successor adopts no statement yet, and claims every key again. |
 | A removed duplicate loses its payer | Nothing is removed from a ledger. Tested. |
-| A check executes an import | Refused, also in forks. Tested. |
-| Recomputation takes a round trip for each level | **Open.** Nothing counts dependent `Demand` rounds. |
-| Crash loops of owners escape their delay | **Open**, in the node. |
+| A check executes an import | Refused, and only the root forks. Tested. |
+| Recomputation takes a round trip for each level | The job is resumed at depth nine. The count is tested. |
+| Crash loops of owners escape their delay | Resuming advances the job's epoch, like a failure of its coordinator. |
+
+Half of the simulation's seeds partition every job of two steps or more. With all jobs partitioned, 1,650 seeds passed at the first attempt.
+So did 362 of the node's 366 cluster tests; the other four assert the traffic or identity of a single coordinator. Repeating that later found one bug:
+the root took its outputs to have no bytes when it chose between packing inputs and outputs. **Code that reads outputs from a root's `Progress`
+must follow the seal.** In that run, a job that exceeded its budget also had 998 of 1,000 executions checked at a check rate of 1. The other two probably
+ran in both of its runs, which counts as a check; that was not confirmed.
 
 ## Cost
 
@@ -81,31 +102,36 @@ together saved the difference. The state of a step has the same size.
 Splitting that graph, which has no imports, into ten partitions took 41 to 46 ms on a loaded machine, and 23 encoded bytes for each step.
 `Graph::from_tables` validates each part again, and the parts are built in one thread.
 
-## Next steps for the node
+## On 240 one-core machines
 
-First, with all owners as tasks of the root:
+`audit` with 200,000 steps over 10 GB took 6.3 s, and 4.7 s twice with new salts. Commit c489607 took 6.6 and 4.5 s, and the target is 3.5 s.
+**Partitions alone gained nothing, and the target is missed.** The guess that the coordinator was the only limit after the start was wrong.
+The root and the owners were no longer saturated, and the time went elsewhere. These are the times of the last run, and of the first in parentheses:
 
-1. Add a threshold of remaining steps to `ScaleOptions`: 16,384, and 4 in the simulation. Below it, and for a job with a budget, keep today's run.
-2. In `prepare_job`, call `create_partition_map` and `split_run` after the first `update_plan` that assigns steps, and before any
-   `poll_assignment`. Write that run's records, but never post its spending.
-3. Give each partition a `RunDriver` with its own `RunId` and ledger seed, on `Progress::from_partition`. Partition 0 must be given the
-   publications, records and stored selections again, through `find_local_step`. `apply_inheritance` takes global indexes and emits no
-   events, so it must learn to translate them, skip imports and export its steps.
-4. In `coordinator/records.rs`, use `take_records_with_watermark`, and call `release_entries` when that write and all earlier ones are
-   acknowledged, also for an empty batch. Each crossing of a path waits for one such write, so write promptly while entries wait.
-5. Pass `poll_owner_message` to `handle_owner_message`, and its reply to `handle_acknowledgement`. Call `resend_entries` in `tick`.
-   An owner must keep running after `is_finished`, which covers only its own outputs. With `--execute-twice`, each calls `request_all_checks`.
-6. When all owners are finished, each does what precedes `seal_settlement` today, and then calls `create_seal`. After `SharedPrefixes`,
-   add them to the set and ask again. Resume the job if `UnconfirmedImport` persists, and treat `MissingCost` like `lacks_cost`.
-   The node's reply must add the claim baseline, the provisional charges and the answers. The root uses the lowest baseline, and adds the
-   earlier payments once. `count_memo_hits` subtracts those in each ledger; apart from that, the job's hits are the sum plus `duplicate_count`.
-7. Build the report from the owners, with `get_global_cause`. End a sample whose fork `is_waiting_for_imports`, and use `resume_sample`.
-   Arbitration, `cache_lazy_thunks` and every call of `get_thunk` need the whole graph. `create_manifest` has local indexes, and nothing
-   merges manifests yet.
+| s after submission | event |
+| --- | --- |
+| 0.37 (0.37) | The plan is ready. Hashing took 0.11 s, the step table 0.05 s, locating 0.08 s and planning 0.09 s. |
+| 0.75 (1.09) | The owners have their partitions. Splitting took about 0.07 s of CPU; the confirmation of the inputs shared the core. |
+| 2.1 | 99% of the steps have executed, but only 18% have settled. |
+| 2.1 to 2.7 | Most machines are idle, and almost nothing settles. |
+| 3.1 (3.6) | Half of the steps have settled. |
+| 4.10 (5.56) | The outputs are durable. |
+| 4.45 (5.96) | The job has ended. |
 
-Still missing in the scheduler:
+So the limit is now the acknowledgement of records. Every group's write touches every node, so it lasts as long as the slowest replica or relay
+takes. The busiest machines relayed both the control log and the grid, and lost up to 60% of their core to the host. A writer ran one write at a time and a
+worker two, so each later batch waited for that node again.
 
-- A later plan of an owner uses all workers, not its range. So does the first one if a single home is unavailable.
+Two changes followed. **Neither has been measured on machines.**
+
+- A batch that has waited for earlier writes for 0.2 s overlaps them.
+- The root sends the partitions before it confirms the inputs.
+
+## Open
+
+- The root still hashes, plans and splits the whole graph in one thread before any step starts. It assigns the plan to its own dispatcher and then discards that.
+- A job with a budget makes its outputs durable only at its end, and is resumed if it loses an owner.
 - A key that two partitions waive counts twice in the waived totals, though not in the price.
 - A seal carries 8 bytes for each execution, which the root sorts. Owners could send them earlier.
-- Budget leases, replay of workers' reports, and adoption of block statements.
+- An owner plans its whole partition again if one of its homes fails before the first assignment.
+- The dedicated coordinator and the intervals that grow with the workers remain, since deep graphs and jobs after three failures have one coordinator.

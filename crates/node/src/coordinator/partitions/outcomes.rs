@@ -42,8 +42,7 @@ impl RunDriver {
         let (sender, owners) = (coordinator.clone(), self.partitions().owners.clone());
         let end_owners = move || sender.end_owners(id, &owners);
         let manifest_sender = self.root_mut().manifest_sender.take();
-        let needs_outcomes = manifest_sender.is_some() || self.progress.has_sampling();
-        if self.progress.find_job_seal().is_none() || !needs_outcomes {
+        if self.progress.find_job_seal().is_none() {
             return end_owners();
         }
         let (context, start_time) = (self.progress.context().clone(), self.start_time);

@@ -363,3 +363,14 @@ fn owner_replans_in_its_range_while_enough_of_it_remains() {
         assert_eq!(homes.any(|home| home >= range_end), expects_other_homes, "{lost_count} lost");
     }
 }
+
+#[test]
+fn long_chain_of_lost_values_is_reported_as_deep() {
+    for (step_count, is_deep) in [(9, false), (10, true)] {
+        let mut cluster = finish_chain(step_count);
+        cluster.cached_values.clear();
+        cluster.owners.last_mut().unwrap().run.reconfirm_outputs();
+        cluster.drive_until_idle();
+        assert_eq!(cluster.owners.iter().any(|owner| owner.run.has_deep_recomputation()), is_deep);
+    }
+}
