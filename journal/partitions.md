@@ -92,6 +92,9 @@ the root took its outputs to have no bytes when it chose between packing inputs 
 must follow the seal.** In that run, a job that exceeded its budget also had 998 of 1,000 executions checked at a check rate of 1. The other two probably
 ran in both of its runs, which counts as a check; that was not confirmed.
 
+One later seed waived a credit more than the checker allows. The likely cause is that a key which two partitions waived counted twice, so seals
+now list their waived keys. A unit test fails without that. The seed had stopped failing through other changes, so it proves nothing.
+
 ## Cost
 
 A scratch program built, planned, shipped and settled 100,000 steps in chains of four on 100 workers, without partitions and with one report
@@ -131,7 +134,6 @@ Two changes followed. **Neither has been measured on machines.**
 
 - The root still hashes, plans and splits the whole graph in one thread before any step starts. It assigns the plan to its own dispatcher and then discards that.
 - A job with a budget makes its outputs durable only at its end, and is resumed if it loses an owner.
-- A key that two partitions waive counts twice in the waived totals, though not in the price.
 - A seal carries 8 bytes for each execution, which the root sorts. Owners could send them earlier.
 - An owner plans its whole partition again if one of its homes fails before the first assignment.
 - The dedicated coordinator and the intervals that grow with the workers remain, since deep graphs and jobs after three failures have one coordinator.

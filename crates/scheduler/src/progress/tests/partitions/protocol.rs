@@ -374,3 +374,17 @@ fn long_chain_of_lost_values_is_reported_as_deep() {
         assert_eq!(cluster.owners.iter().any(|owner| owner.run.has_deep_recomputation()), is_deep);
     }
 }
+
+#[test]
+fn key_of_two_partitions_is_either_waived_once_or_charged() {
+    for (waiver_count, expected_counts) in [(1, (3, 0)), (2, (2, 1))] {
+        let mut cluster = start_duplicate_steps();
+        cluster.drive_until_idle();
+        let (key, _) = cluster.workload.evaluate_steps()[2].unwrap();
+        for owner in &mut cluster.owners[..waiver_count] {
+            owner.run.ledger_mut().handle_statuses(vec![(key, PaymentStatus::Unknown)]);
+        }
+        let bill = cluster.seal_job().unwrap().bill;
+        assert_eq!((bill.execution_count, bill.waived.execution_count), expected_counts);
+    }
+}
