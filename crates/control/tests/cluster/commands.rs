@@ -3,7 +3,7 @@
 use crate::harness::*;
 use hashfold_control::{
     Command, ControlError, Coverage, Fault, Lookup, Principal, Quotas, Rejection, RetentionCommand,
-    Role, Settlement, hash_token,
+    ReviewCommand, Role, Settlement, hash_token,
 };
 use hashfold_model::{Hash, StatementId, TenantId};
 use std::time::Duration;
@@ -109,10 +109,34 @@ async fn different_outcome_is_a_fault_on_every_node_before_it_is_reported() {
     assert_eq!(answer, Err(ControlError::Unavailable));
 }
 
+fn create_disclosure(tenant: TenantId, key_index: u64) -> Command {
+    let keys = vec![derive_key(key_index)];
+    Command::Review(ReviewCommand::DiscloseFaults { tenant, keys })
+}
+
+#[tokio::test(start_paused = true)]
+async fn related_key_is_faulted_only_for_tenants_that_reached_it() {
+    let cluster = Cluster::start(3).await;
+    let (keys, other_tenant) = ([0, 1, 2].map(derive_key), TenantId(1));
+    let (related_keys, tenants) = (keys[1..].to_vec(), vec![TENANT, other_tenant]);
+    let fault = Fault { key: keys[0], related_keys, tenants, ..Fault::default() };
+    cluster.propose(0, Command::Fault(fault)).await.unwrap();
+    cluster.propose(0, create_disclosure(TENANT, 1)).await.unwrap();
+    cluster.propose(0, create_disclosure(other_tenant, 2)).await.unwrap();
+    for node in 0..3 {
+        let control = cluster.get_control(node);
+        let lookups = control.lookup_publications(TENANT, &keys).await;
+        assert_eq!(lookups, Ok(vec![Lookup::Faulted, Lookup::Faulted, Lookup::NotFound]));
+        let lookups = control.lookup_publications(other_tenant, &keys).await;
+        assert_eq!(lookups, Ok(vec![Lookup::Faulted, Lookup::NotFound, Lookup::Faulted]));
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn fault_is_reported_before_leases_expire_when_every_node_has_it() {
     let cluster = Cluster::start(5).await;
     let (key, related_keys) = (derive_key(0), vec![derive_key(1)]);
+    cluster.propose(2, create_disclosure(TENANT, 1)).await.unwrap();
     let fault = Fault { key, related_keys, tenants: vec![TENANT], ..Fault::default() };
     for _ in 0..2 {
         cluster.propose(2, Command::Fault(fault.clone())).await.unwrap();
