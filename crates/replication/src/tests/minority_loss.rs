@@ -44,14 +44,33 @@ async fn concurrent_searches_share_queries_and_skip_nodes_that_are_down() {
 
 #[tokio::test(start_paused = true)]
 async fn slow_repair_takes_an_eighth_of_the_time_of_a_busy_node() {
+    let copy_count = count_copies_of_busy_node(1).await;
+    assert!((1..=2).contains(&copy_count), "copy_count = {copy_count}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_repair_of_last_copies_takes_half_of_the_time_of_a_busy_node() {
+    let copy_count = count_copies_of_busy_node(2).await;
+    assert!((7..=8).contains(&copy_count), "copy_count = {copy_count}");
+}
+
+/// Returns how many copies a busy holder repairs in the time of 16, and then lets the repair finish.
+async fn count_copies_of_busy_node(failed_holder_count: usize) -> u64 {
     const COPY_DURATION: Duration = Duration::from_millis(500);
     const BLOB_BYTES: usize = 5 << 20;
     let cluster = TestCluster::start(7);
     let position = ClusterView::find_owned_position(0, 0);
-    let objects: Vec<_> = (0..4).map(|seed| (create_blob(seed, BLOB_BYTES), position)).collect();
+    let objects: Vec<_> = (0..8).map(|seed| (create_blob(seed, BLOB_BYTES), position)).collect();
     let holder = cluster.get_replication(0);
     holder.store_placed_objects(TENANT, objects.clone()).await.unwrap();
-    for node in cluster.list_expected_holders(position).into_iter().filter(|node| *node != 0) {
+    let holders = cluster.list_expected_holders(position);
+    let (live_holders, failed_holders) = holders.split_at(holders.len() - failed_holder_count);
+    // Node 0 is the only source, since it would also count the copies that another holder makes.
+    let hashes = Vec::from_iter(objects.iter().map(|(object, _)| object.handle().hash));
+    for &node in &live_holders[1..] {
+        cluster.get_node(node).store.remove_objects(&hashes).unwrap();
+    }
+    for &node in failed_holders {
         cluster.crash_node(node);
         cluster.set_up(node, false);
     }
@@ -64,9 +83,9 @@ async fn slow_repair_takes_an_eighth_of_the_time_of_a_busy_node() {
     };
     _ = tokio::time::timeout(GRACE_PERIOD + 16 * COPY_DURATION, read_repeatedly).await;
     let copy_count = holder.get_health().repair_bytes / BLOB_BYTES as u64;
-    assert!((1..=2).contains(&copy_count), "{copy_count} copies");
     let is_repaired = |cluster: &TestCluster| objects.iter().all(|o| cluster.is_object_placed(o));
     cluster.wait_until("every object is on its holders", is_repaired).await;
+    copy_count
 }
 
 #[tokio::test(start_paused = true)]
