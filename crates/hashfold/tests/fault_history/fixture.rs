@@ -17,6 +17,7 @@ use std::time::Duration;
 
 /// Generous, because tests share the machine. It only bounds a hang.
 pub const RETRY_TIMEOUT: Duration = Duration::from_secs(120);
+const MIN_PARTITIONED_STEPS_VARIABLE: &str = "HASHFOLD_MIN_PARTITIONED_STEPS";
 
 pub struct Fixture {
     pub recorder: Recorder,
@@ -25,6 +26,8 @@ pub struct Fixture {
     /// Every node is configured to contact the first so many.
     pub seed_count: usize,
     pub memory_cache: &'static str,
+    /// `None` leaves the nodes' default.
+    pub min_partitioned_steps: Option<String>,
     pub workspace: Workspace,
     /// For the nodes that start from now on.
     pub slot_count: AtomicUsize,
@@ -50,6 +53,7 @@ impl Fixture {
             node_count,
             seed_count: node_count,
             memory_cache: "64MiB",
+            min_partitioned_steps: std::env::var(MIN_PARTITIONED_STEPS_VARIABLE).ok(),
             workspace,
             options,
         }
@@ -89,6 +93,9 @@ impl Fixture {
         );
         let log = File::options().create(true).append(true).open(self.get_log_path(node)).unwrap();
         let mut command = self.workspace.create_command(&arguments.split(' ').collect::<Vec<_>>());
+        if let Some(step_count) = &self.min_partitioned_steps {
+            command.env(MIN_PARTITIONED_STEPS_VARIABLE, step_count);
+        }
         let process = command.envs(variables.to_vec()).stderr(log).spawn().unwrap();
         self.network.set_pid(node, process.id());
         assert!(self.processes.lock()[node].replace(process).is_none(), "node {node} runs");
@@ -244,9 +251,12 @@ impl Fixture {
         groups.flat_map(|group| group.iter().take(5)).for_each(|first| eprintln!("{first}"));
         assert_eq!(violations.len(), 0, "the count of violations");
         for node in 0..self.node_count {
-            let log = fs::read_to_string(self.get_log_path(node)).unwrap();
-            assert!(!log.contains("panicked at"), "node {node} panicked");
+            assert!(!self.read_log(node).contains("panicked at"), "node {node} panicked");
         }
+    }
+
+    pub fn read_log(&self, node: usize) -> String {
+        fs::read_to_string(self.get_log_path(node)).unwrap()
     }
 
     pub fn count_events(&self, name: &str) -> usize {

@@ -11,6 +11,7 @@ mod fixture;
 mod network;
 mod operations;
 mod packs;
+mod partitioned_jobs;
 mod retention;
 mod scenario;
 mod socket_owners;
