@@ -118,13 +118,22 @@ impl OpenBucket {
     async fn accept_existing_object(
         &self,
         path: &Path,
-        current: Option<BucketObject>,
+        mut current: Option<BucketObject>,
         contents: &ObjectContents<'_>,
     ) -> Result<u64> {
-        if let Some(object) = current
-            && Box::pin(self.has_contents(&object, contents)).await?
-        {
-            return Ok(object.size);
+        for _ in 0..=MAX_RETRY_COUNT {
+            let Some(object) = current else { break };
+            match Box::pin(self.has_contents(&object, contents)).await {
+                Ok(true) => return Ok(object.size),
+                Ok(false) => break,
+                // That attempt may have ended during the comparison.
+                Err(error) => {
+                    current = self.describe_object(path.as_ref()).await?;
+                    if current.as_ref() == Some(&object) {
+                        return Err(error);
+                    }
+                }
+            }
         }
         let url = self.bucket.format_url(path.as_ref());
         let message = format!("another writer has changed {url}, so it was not replaced");

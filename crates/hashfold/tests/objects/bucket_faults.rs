@@ -453,6 +453,31 @@ fn an_abandoned_multipart_upload_is_aborted_before_its_delayed_completion() {
 
 #[test]
 #[ignore = "needs rclone 1.65 or later"]
+fn a_completed_object_is_compared_again_if_its_version_changes() {
+    let fixture = Fixture::start();
+    let contents = generate_bytes(9 << 20, 0);
+    let arguments = ["get", &put_contents(&fixture, &contents), "-o", "s3://data/large"];
+    let (mut is_completed, mut is_reported) = (false, false);
+    let (sender, _responses) = mpsc::channel();
+    // The completion's reply is lost, and the next HEAD reports a version that does not last.
+    fixture.server.inject_faults(move |head| {
+        if is_completion(head) {
+            is_completed = true;
+            return Some(Fault::Capture(sender.clone()));
+        }
+        if !is_completed || is_reported || !head.starts_with("HEAD /data/large ") {
+            return None;
+        }
+        is_reported = true;
+        let headers = "etag: \"transient\"\r\nlast-modified: Thu, 01 Jan 2026 00:00:00 GMT\r\n";
+        Some(Fault::Respond("200 OK", headers.into(), " ".repeat(9 << 20)))
+    });
+    fixture.run_command(&arguments).expect_status(0);
+    assert!(fixture.storage.read_file("root/data/large") == contents);
+}
+
+#[test]
+#[ignore = "needs rclone 1.65 or later"]
 fn a_failed_completion_is_repeated_or_reported_by_its_code_alone() {
     let fixture = Fixture::start();
     let contents = generate_bytes(9 << 20, 0);
