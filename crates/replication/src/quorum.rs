@@ -67,7 +67,7 @@ struct Item {
 
 impl Item {
     fn lacks_domain_spread(&self, view: &ClusterView) -> bool {
-        self.acknowledged_nodes.len() >= self.copy_count
+        self.acknowledged_nodes.len() >= REPLICA_COUNT
             && view.lacks_domain_spread(self.position, &self.acknowledged_nodes)
     }
 }
@@ -135,8 +135,8 @@ impl QuorumWrite {
         Self { router, items, unsent_indexes, bypassed_nodes }
     }
 
-    /// Makes the item at `index` need `copy_count` nodes, or all voters that are up if those are fewer.
-    pub fn require_copies(&mut self, index: usize, copy_count: usize) {
+    /// Sends the item at `index` to `copy_count` nodes, or to all voters that are up if those are fewer.
+    pub fn request_copies(&mut self, index: usize, copy_count: usize) {
         let item = &mut self.items[index];
         if copy_count <= item.copy_count {
             return;
@@ -348,10 +348,6 @@ pub struct Acknowledgements {
 }
 
 impl Acknowledgements {
-    fn get_required_count(&self, item: &Item) -> usize {
-        self.required_count + (item.copy_count - REPLICA_COUNT)
-    }
-
     /// Whether the item at `index` was written for fewer than `copy_count` nodes, although more are up.
     pub fn lacks_copies(&self, index: usize, copy_count: usize) -> bool {
         let (written_count, members) = (self.items[index].copy_count, self.view.members());
@@ -363,7 +359,7 @@ impl Acknowledgements {
     pub fn get_holders(&self, index: usize) -> Option<&NodeList> {
         let item = &self.items[index];
         let nodes = &item.acknowledged_nodes;
-        (nodes.len() >= self.get_required_count(item) && !item.lacks_domain_spread(&self.view))
+        (nodes.len() >= self.required_count && !item.lacks_domain_spread(&self.view))
             .then_some(nodes)
     }
 
@@ -376,18 +372,14 @@ impl Acknowledgements {
     }
 
     /// Whether each item has a full set of replicas in `view`.
-    pub fn is_complete_in(&self, view: &ClusterView) -> bool {
+    pub fn is_complete_in(&self, view: &ClusterView, needs_all_copies: bool) -> bool {
         let mut candidates =
             SegmentCache::new(view, |position| view.list_confirmed_candidates(position));
         self.items.iter().all(|item @ Item { position, acknowledged_nodes, .. }| {
             let candidates = (*position, &candidates.get(*position)[..]);
-            let views = (&*self.view, view);
-            is_full_replica_set(
-                views,
-                candidates,
-                acknowledged_nodes,
-                self.get_required_count(item),
-            )
+            let extra_count = if needs_all_copies { item.copy_count - REPLICA_COUNT } else { 0 };
+            let (views, required_count) = ((&*self.view, view), self.required_count + extra_count);
+            is_full_replica_set(views, candidates, acknowledged_nodes, required_count)
         })
     }
 }

@@ -176,7 +176,8 @@ impl Worker {
         if handle.kind != Kind::Blob || !value.location.holders.contains(&self.index) {
             return Arrival { is_local: false, hold: loan };
         }
-        if is_stored {
+        // The holder of a striped blob has only a cached copy, or none.
+        if is_stored && !hashfold_store::is_large_blob(&handle) {
             return Arrival { is_local: true, hold: loan };
         }
         let pin = self.store.pin(handle.hash);

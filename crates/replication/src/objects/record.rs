@@ -248,7 +248,7 @@ impl Record for ObjectRecord {
 impl State {
     /// The view confines where a record may go. After many nodes fail at once, some records have too
     /// few live nodes until the control log marks the others down.
-    pub async fn write_records_across_views(
+    pub(super) async fn write_records_across_views(
         self: &Arc<Self>,
         records: &[(Hash, ObjectRecord)],
     ) -> Result<Vec<ObjectRecord>, Unavailable> {

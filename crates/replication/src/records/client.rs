@@ -77,10 +77,28 @@ fn merge_into<R: Record>(slot: &mut Option<R>, record: R) {
 }
 
 impl State {
-    /// Returns each record merged with its replicas' sets, after conflicts were reported.
+    /// Returns each record merged with its replicas' sets, after conflicts were reported. Three copies
+    /// suffice if no further node accepts one, so that a stripe's record is as writable as any other.
     pub async fn write_records<R: Record>(
         self: &Arc<Self>,
         records: Vec<(Hash, R)>,
+    ) -> Result<Vec<R>, Unavailable> {
+        self.write_record_copies(records, false).await
+    }
+
+    /// Like [`Self::write_records`], for the acknowledgement of a stripe, and before a drop for one.
+    pub async fn write_all_record_copies<R: Record>(
+        self: &Arc<Self>,
+        key: Hash,
+        record: R,
+    ) -> Result<R, Unavailable> {
+        Ok(self.write_record_copies(vec![(key, record)], true).await?.remove(0))
+    }
+
+    async fn write_record_copies<R: Record>(
+        self: &Arc<Self>,
+        records: Vec<(Hash, R)>,
+        needs_all_copies: bool,
     ) -> Result<Vec<R>, Unavailable> {
         // A job must continue in a partial partition, and a missed step record costs an execution.
         if R::TABLE == TableId::Steps || records.is_empty() {
@@ -97,7 +115,7 @@ impl State {
                 continue;
             }
             self.wait_for_read_barrier().await.then_some(()).ok_or(Unavailable)?;
-            if acknowledgements.is_complete_in(&self.get_view()) {
+            if acknowledgements.is_complete_in(&self.get_view(), needs_all_copies) {
                 return Ok(records);
             }
             let is_newer =
@@ -136,7 +154,7 @@ impl State {
             };
             let mut write = QuorumWrite::new(router, items, true);
             for (index, record) in records.iter().enumerate() {
-                write.require_copies(index, record.get_copy_count());
+                write.request_copies(index, record.get_copy_count());
             }
             (write, Arc::new(encoded), records)
         };

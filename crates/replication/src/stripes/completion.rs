@@ -185,8 +185,7 @@ impl State {
             record.stripe = record.stripe.max(known.and_then(|known| known.stripe));
             former_holders.extend(record.list_holders());
             record.set_stripe(&location, min_generation);
-            let merged =
-                self.write_records_across_views(&[(hash, record.clone())]).await?.remove(0);
+            let merged = self.write_all_record_copies(hash, record.clone()).await?;
             let recorded = merged.locate_stripe(hash);
             let is_own = recorded.as_ref() == Some(&location);
             match recorded {

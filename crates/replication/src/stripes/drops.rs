@@ -79,7 +79,7 @@ impl State {
         // The write also ensures that the record has all its copies.
         let mut record = record.clone();
         record.placement.clear_holders();
-        if self.write_records(vec![(hash, record)]).await.is_err() {
+        if self.write_all_record_copies(hash, record).await.is_err() {
             return false;
         }
         let remove_replica = move |state: &Arc<Self>| state.store.remove_copies(&[hash]);

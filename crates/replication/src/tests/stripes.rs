@@ -284,6 +284,26 @@ async fn a_holder_that_fails_during_an_upload_is_replaced_or_the_blob_gets_repli
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_blob_keeps_replicas_while_its_record_cannot_get_five_copies() {
+    let (cluster, view) =
+        (start_cluster(40), ClusterView::new(1, (0..40).map(Member::new_voter).collect()));
+    let holders =
+        view.select_shard_holders(get_home_position(), StripeCode::DEFAULT, |_| true).unwrap();
+    let mut candidates = (0..).map(|seed| {
+        let blob = create_blob(seed, SMALL_BLOB_BYTES);
+        let mut nodes = view.list_confirmed_candidates(blob.handle().hash.get_prefix());
+        nodes.retain(|node| !holders.contains(node));
+        (blob, nodes)
+    });
+    let (blob, nodes) = candidates.find(|(_, nodes)| nodes.len() == 5).unwrap();
+    nodes.iter().for_each(|node| cluster.get_node(*node).disk.fail_next_syncs(u32::MAX));
+    cluster.stream_blob(&blob, |_| ()).await.unwrap();
+    sleep(2 * GRACE_PERIOD).await;
+    assert_eq!(cluster.list_shard_holders(&blob), holders);
+    assert_eq!(cluster.list_object_holders(&blob.handle().hash).len(), 3);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_wrong_hash_leaves_no_shard() {
     let (cluster, blob) = (start_cluster(16), create_blob(1, SMALL_BLOB_BYTES));
     let (grant, body) = (Grant::for_upload(TENANT, 0), stream::iter([Ok(blob.bytes().clone())]));
