@@ -5,7 +5,7 @@ use crate::logging::LogError;
 use bytes::Bytes;
 use futures::future::join_all;
 use hashfold_control::MAX_INLINE_BYTES;
-use hashfold_model::{ClusterView, Handle, HashRange, Location, Object, TenantId};
+use hashfold_model::{ClusterView, Handle, HashRange, Location, Object};
 use hashfold_replication::{Grant, TransferMeter};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, ops::Range};
@@ -14,9 +14,6 @@ use std::{collections::BTreeSet, ops::Range};
 const FINGERPRINT_BYTES: usize = 6;
 /// A small cluster may have only one set of holders.
 const MAX_PADDING_BYTES: usize = FINGERPRINT_BYTES - 1;
-
-/// No tenant has this ID, so no quota counts a list, and no tenant can read or remove one.
-const KEY_LIST_TENANT: TenantId = TenantId(u32::MAX - 1);
 
 /// The sorted fingerprints of a payment's keys, in big-endian order. The control log stores this
 /// layout in each payment.
@@ -77,8 +74,7 @@ impl Billing {
         let view = self.get_view();
         let encoding = move || create_copies(&view, encode_fingerprints(key_prefixes));
         let copies = self.tasks.run_blocking(encoding).await.into_iter();
-        // The sweep never removes an upload.
-        let grant = Grant::for_upload(KEY_LIST_TENANT, 0);
+        let grant = Grant::for_internal_object();
         let writes = copies.map(|copy| self.storage.store_attached_object(&grant, copy));
         let results = join_all(writes).await.into_iter();
         // A job must end even if all disks are full.

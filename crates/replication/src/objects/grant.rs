@@ -1,6 +1,6 @@
 //! A tenant's right to an object, which lasts until a tombstone of a later epoch.
 
-use hashfold_model::TenantId;
+use hashfold_model::{Layout, StoragePolicy, TenantId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -8,6 +8,8 @@ use smallvec::SmallVec;
 pub const UNKNOWN_PIN: u64 = 0;
 /// No tenant has this ID. Its revoked grant marks an object whose copies had no record.
 const ABANDONMENT_TENANT: TenantId = TenantId(u32::MAX);
+/// No tenant has this ID, so no quota counts its objects, and no tenant can read or remove one.
+const INTERNAL_TENANT: TenantId = TenantId(u32::MAX - 1);
 
 /// The last epoch in which a writer is known to have been entitled to its objects. Any later
 /// tombstone revokes what it writes, however late the write is.
@@ -99,6 +101,11 @@ impl Grant {
         Self { upload_epoch: Some(epoch), ..Self::new(tenant) }
     }
 
+    /// For the cluster's own data, which is never swept and always has replicas.
+    pub fn for_internal_object() -> Self {
+        Self::for_upload(INTERNAL_TENANT, 0)
+    }
+
     pub fn for_input(tenant: TenantId, epoch: u64) -> Self {
         Self { input_epoch: Some(epoch), ..Self::new(tenant) }
     }
@@ -122,8 +129,21 @@ impl Grant {
         self.get_upload_epoch().max(self.input_epoch)
     }
 
-    pub fn is_sent_by_client(&self) -> bool {
+    fn is_sent_by_client(&self) -> bool {
         self.get_sending_epoch().is_some()
+    }
+
+    /// The layout of a blob of `size_bytes` that is stored with this grant.
+    pub fn select_layout(&self, policy: &StoragePolicy, size_bytes: u64) -> Layout {
+        match self.tenant {
+            INTERNAL_TENANT => Layout::Replicas,
+            _ => policy.select_layout(size_bytes, self.is_sent_by_client()),
+        }
+    }
+
+    /// Of a blob's grants, the one with the highest priority selects its layout.
+    pub(super) fn get_layout_priority(&self) -> (bool, bool) {
+        (self.tenant == INTERNAL_TENANT, self.is_sent_by_client())
     }
 
     /// Only a tombstone of a later epoch revokes the grant.

@@ -185,7 +185,7 @@ impl State {
         for (object @ &Location { handle, .. }, item) in objects.iter().zip(replicas) {
             let is_new_stripe = item.holders.is_err()
                 && handle.kind == Kind::Blob
-                && policy.select_layout(handle.size, grant.is_sent_by_client()) == Layout::Stripes;
+                && grant.select_layout(&policy, handle.size) == Layout::Stripes;
             let stripe = Stripe { handle, code: policy.code, position: item.position };
             let new_location =
                 is_new_stripe.then(|| StripeLocation { stripe, holders: NodeList::new() });

@@ -8,8 +8,8 @@ use crate::records::{Record, TableId};
 use crate::stripes::StripeLocation;
 use crate::{Unavailable, state::State};
 use hashfold_model::{
-    Handle, Hash, Kind, Layout, NodeIndex, NodeList, Position, REPLICA_COUNT, Stripe, StripeCode,
-    TenantId, Tree, wire,
+    Handle, Hash, Kind, Layout, NodeIndex, NodeList, Position, REPLICA_COUNT, StoragePolicy,
+    Stripe, StripeCode, TenantId, Tree, wire,
 };
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -91,6 +91,12 @@ impl ObjectRecord {
             Some(stripe) if !stripe.holders.is_empty() => Layout::Stripes,
             _ => Layout::Replicas,
         }
+    }
+
+    /// The layout that `policy` prescribes for the blob.
+    pub fn select_layout(&self, policy: &StoragePolicy) -> Layout {
+        let grant = self.grants.iter().max_by_key(|grant| grant.get_layout_priority());
+        grant.map_or(policy.select_layout(self.size, false), |g| g.select_layout(policy, self.size))
     }
 
     pub fn locate_stripe(&self, hash: Hash) -> Option<StripeLocation> {

@@ -144,7 +144,7 @@ impl State {
         let mut reader = ChunkReader { body: body.fuse(), remainder: Bytes::new() };
         let policy = self.get_storage_policy();
         let may_be_striped = expected.size_bytes.is_none()
-            && self.select_stripe_code(MAX_LOOKAHEAD_BYTES, grant.is_sent_by_client()).is_some();
+            && self.select_stripe_code(MAX_LOOKAHEAD_BYTES, grant).is_some();
         let first_chunks =
             reader.read_chunks(if may_be_striped { policy.min_striped_bytes } else { 1 }).await?;
         let read_bytes = first_chunks.iter().map(|chunk| chunk.len() as u64).sum();

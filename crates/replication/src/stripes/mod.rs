@@ -21,7 +21,7 @@ pub use queue::StripeStatus;
 pub use reader::StripeReader;
 pub use survey::StripeSurvey;
 
-use crate::objects::ObjectRecord;
+use crate::objects::{Grant, ObjectRecord};
 use crate::state::State;
 use hashfold_model::{Handle, Hash, Kind, Layout, Member, NodeIndex, NodeList, Set, ShardId};
 use hashfold_model::{StoragePolicy, Stripe, StripeCode};
@@ -84,9 +84,9 @@ impl State {
     }
 
     /// The code for a new blob, if the policy stripes it and enough voters are up.
-    pub fn select_stripe_code(&self, size_bytes: u64, is_upload: bool) -> Option<StripeCode> {
+    pub fn select_stripe_code(&self, size_bytes: u64, grant: &Grant) -> Option<StripeCode> {
         let policy = self.get_storage_policy();
-        let is_striped = policy.select_layout(size_bytes, is_upload) == Layout::Stripes
+        let is_striped = grant.select_layout(&policy, size_bytes) == Layout::Stripes
             && self.view.borrow().can_hold_stripe(policy.code, Member::can_hold_replicas);
         is_striped.then_some(policy.code)
     }

@@ -6,7 +6,7 @@
 use super::StripeStatus::{self, Deferred, Degraded, Misplaced, Unconverted};
 use super::StripeSurvey;
 use super::messages::RequestReconciliation;
-use crate::objects::{Grant, ObjectRecord};
+use crate::objects::ObjectRecord;
 use crate::repair::Pacer;
 use crate::state::State;
 use futures::{StreamExt, stream};
@@ -137,7 +137,7 @@ impl Reconciler {
         let checks = state.survey_stripes(surveys).await.into_iter().zip(records);
         let check_blob = |(survey, record): (StripeSurvey, ObjectRecord)| async move {
             let (hash, absent_nodes) = (survey.get_hash(), survey.list_absent_holders());
-            let outcome = match reconciler.select_layout(&record) {
+            let outcome = match reconciler.select_layout(&survey, &record) {
                 Layout::Stripes => reconciler.reconcile_stripe(survey, record).await,
                 Layout::Replicas => reconciler.reconcile_replicas(survey, record).await,
             };
@@ -158,13 +158,13 @@ impl Reconciler {
         }
     }
 
-    fn select_layout(&self, record: &ObjectRecord) -> Layout {
+    fn select_layout(&self, survey: &StripeSurvey, record: &ObjectRecord) -> Layout {
         let code = record.stripe.as_ref().map_or(self.policy.code, |stripe| stripe.code);
         if !self.view.can_hold_stripe(code, |member| member.role.is_replica_holder()) {
             Layout::Replicas
-        } else if self.policy.converts_existing {
-            let is_upload = record.grants.iter().any(Grant::is_sent_by_client);
-            self.policy.select_layout(record.size, is_upload)
+        } else if self.policy.converts_existing || survey.is_recorded_stripe_lost() {
+            // A record outlives a deleted stripe, and must not decide the layout of a later upload.
+            record.select_layout(&self.policy)
         } else {
             record.get_layout()
         }

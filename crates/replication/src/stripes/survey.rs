@@ -93,6 +93,13 @@ impl StripeSurvey {
         self.list_sources().iter().flatten().count() >= self.location.stripe.code.data_count.into()
     }
 
+    /// Whether a stripe is expected, but has too few shards even if every silent node has one.
+    pub fn is_recorded_stripe_lost(&self) -> bool {
+        let shard_count = self.list_sources().iter().flatten().count() + self.silent_nodes.len();
+        !self.location.holders.is_empty()
+            && shard_count < self.location.stripe.code.data_count.into()
+    }
+
     /// At least this many further nodes can fail while the shards stay decodable.
     pub fn count_tolerated_failures(&self) -> usize {
         let nodes: Set<NodeIndex> = self.list_sources().into_iter().flatten().collect();

@@ -74,7 +74,7 @@ impl State {
         position: Position,
         size_bytes: u64,
     ) -> Option<StripeLocation> {
-        let code = self.select_stripe_code(size_bytes, grant.is_sent_by_client())?;
+        let code = self.select_stripe_code(size_bytes, grant)?;
         let handle = Handle { kind: Kind::Blob, size: size_bytes, hash: Hash::default() };
         let location = StripeLocation {
             stripe: Stripe { handle, code, position },
@@ -151,10 +151,10 @@ impl State {
         grant: &Grant,
         mut objects: Vec<(Object, Position)>,
     ) -> Result<Vec<(Object, Position)>, StoreError> {
-        let (policy, is_upload) = (self.get_storage_policy(), grant.is_sent_by_client());
+        let policy = self.get_storage_policy();
         let blobs = Vec::from_iter(objects.extract_if(.., |(object, _)| {
             let Handle { kind, size, .. } = object.handle();
-            kind == Kind::Blob && policy.select_layout(size, is_upload) == Layout::Stripes
+            kind == Kind::Blob && grant.select_layout(&policy, size) == Layout::Stripes
         }));
         for (blob, position) in blobs {
             let Handle { size, hash, .. } = blob.handle();

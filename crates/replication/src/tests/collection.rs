@@ -38,7 +38,7 @@ impl TombstoneLog {
         tombstones.extend(hashes.iter().map(|hash| ((tenant, *hash), *epoch)));
     }
 
-    async fn remove_objects(&self, cluster: &TestCluster, tenant: TenantId, hashes: &[Hash]) {
+    pub async fn remove_objects(&self, cluster: &TestCluster, tenant: TenantId, hashes: &[Hash]) {
         self.add_tombstones(tenant, hashes);
         join_all(
             cluster.nodes.iter().map(|node| node.replication.collect_objects(hashes.to_vec())),

@@ -1,6 +1,7 @@
 //! Conversions between replicas and stripes.
 
 use super::*;
+use crate::tests::collection::TombstoneLog;
 use hashfold_model::MemberRole;
 
 #[tokio::test(start_paused = true)]
@@ -72,4 +73,37 @@ async fn results_are_striped_only_on_request() {
         assert_eq!(cluster.is_replicated(&blobs[0]), layout == Layout::Replicas);
         cluster.assert_fetchable_without_caches(&blobs).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_internal_object_is_neither_stored_as_a_stripe_nor_converted() {
+    let (options, policy) = create_options();
+    let cluster = TestCluster::start_with_options(16, options);
+    let (grant, blob) = (Grant::for_internal_object(), (create_blob(1, SMALL_BLOB_BYTES), 1));
+    cluster.get_replication(HOME).store_granted_objects(&grant, vec![blob.clone()]).await.unwrap();
+    assert!(cluster.is_replicated(&blob));
+
+    policy.lock().results = Layout::Stripes;
+    policy.lock().converts_existing = true;
+    sleep(GRACE_PERIOD).await;
+    assert!(cluster.is_replicated(&blob));
+    cluster.wait_until("all nodes are healthy", |c| c.count_unhealthy_nodes() == 0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deleted_stripe_does_not_decide_the_layout_of_a_later_upload() {
+    let ((mut options, policy), log) = (create_options(), Arc::new(TombstoneLog::default()));
+    options.tombstones = Some(log.clone());
+    let cluster = TestCluster::start_with_options(16, options);
+    let hash = cluster.upload_scattered_blobs(1).await[0].0.handle().hash;
+    log.remove_objects(&cluster, TENANT, &[hash]).await;
+    assert_eq!(cluster.list_shards(&hash), []);
+
+    policy.lock().uploads = Layout::Replicas;
+    let blobs = cluster.upload_scattered_blobs(1).await;
+    sleep(GRACE_PERIOD).await;
+    assert!(cluster.is_replicated(&blobs[0]));
+    cluster.wait_until("all nodes are healthy", |c| c.count_unhealthy_nodes() == 0).await;
+    let locations = cluster.get_replication(HOME).locate_objects(Some(TENANT), &[hash]).await;
+    assert_eq!(locations[0].as_ref().unwrap().holders.len(), 3);
 }
