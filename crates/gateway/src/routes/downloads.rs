@@ -7,7 +7,7 @@ use crate::{Gateway, GatewayState};
 use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
 use axum::response::{IntoResponse, Response};
 use axum::{Json, body::Body, extract::State};
-use futures::StreamExt;
+use futures::{StreamExt, TryStreamExt};
 use hashfold_client::api::{
     DownloadEntry, ErrorCode, MAX_BATCHED_BLOB_BYTES, ObjectRecord, binary,
 };
@@ -182,12 +182,18 @@ async fn stream_blob(
             Ok(chunk) => chunk,
             Err(missing) => return Err(gateway.explain_missing_object(missing).await),
         };
-    let reads = futures::stream::iter(ranges).map(move |(offset, length)| {
-        let (replication, blob) = (gateway.node.replication().clone(), blob.clone());
-        async move { replication.read_range(&blob, offset, length, &TransferMeter::default()).await }
+    let (replication, location) = (gateway.node.replication().clone(), blob.clone());
+    let reads = futures::stream::iter(ranges).map(move |range @ (offset, length)| {
+        let (replication, blob) = (replication.clone(), location.clone());
+        let meter = TransferMeter::default();
+        async move { replication.read_range(&blob, offset, length, &meter).await.map_err(|_| range) }
     });
-    let chunks =
-        futures::stream::iter([Ok(first_chunk)]).chain(reads.buffered(CONCURRENT_CHUNK_COUNT));
+    // A lost stripe can fail at any chunk. Retries are sequential, so that the blob is restored once.
+    let reads = reads.buffered(CONCURRENT_CHUNK_COUNT).or_else(move |(offset, length)| {
+        let (storage, blob) = (gateway.node.storage.clone(), blob.clone());
+        async move { storage.read_or_restore_range(tenant, &blob, offset, length).await }
+    });
+    let chunks = futures::stream::iter([Ok(first_chunk)]).chain(reads);
     let headers = [
         (CONTENT_TYPE, "application/octet-stream".into()),
         (X_CONTENT_TYPE_OPTIONS, "nosniff".into()),

@@ -90,3 +90,35 @@ fn an_accepted_job_finishes_after_its_striped_input_has_lost_seven_shards() {
     );
     wait_until("the repair of the stripe", || cluster.sum_metric("hashfold_shards") == 16);
 }
+
+#[test]
+fn a_protected_stripe_is_downloaded_although_only_its_first_chunk_is_readable() {
+    let cluster = Cluster::start(16);
+    wait_until_ok_to_stop(&cluster);
+    let hash = put_large_blob(&cluster, 0);
+    let mut graph = GraphText::new();
+    graph.add_line(json!({"name": "input", "hash": hash}));
+    graph.add_step("copy", "concatenate", &["input"]).write_file(&cluster.workspace, "graph.jsonl");
+    cluster.expect_success(&["upload", "--protect", "graph.jsonl", "--output", "uploaded.jsonl"]);
+    cluster.kill_all_nodes();
+    remove_cached_copies(&cluster, &hash);
+    cluster.restart();
+
+    let mut paths = list_files(&cluster, "shard", &hash);
+    paths.sort_by_key(|path| path.to_str()?.rsplit('.').nth(1)?.parse::<u8>().ok());
+    let parse_node_index = |path: &PathBuf| {
+        path.ancestors().nth(2)?.to_str()?.rsplit('-').next()?.parse::<usize>().ok()
+    };
+    let holders = Vec::from_iter(paths.iter().filter_map(parse_node_index));
+    cluster.kill_nodes(&holders[1..8]);
+    let (endpoint, token) =
+        (cluster.get_node(holders[0]).endpoint, cluster.get_client_options().token);
+    let call_api = |route: &str| send_request(&endpoint, Some(&token), route, b"");
+    wait_until("seven members to be marked down", || {
+        let status = call_api("GET /v1/cluster").parse_json();
+        let members = status["members"].as_array().into_iter().flatten();
+        members.filter(|member| member["is_up"] == false).count() == 7
+    });
+    let response = call_api(&format!("GET /v1/objects/{hash}")).expect_status(200);
+    assert_eq!(hash_blob(response.body), hash);
+}
