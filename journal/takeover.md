@@ -64,6 +64,28 @@ These were decided by reasoning. Only the chosen ones were built.
 
 ## Measurements
 
+The target is the detection time plus 1 s. Commit c591726b and its parent ran `audit --data-size 50MB` alternately, on one-slot nodes of an idle
+32-core machine. The signal came 0.35 s after the split. Every answer and price was right.
+
+| nodes | fault | before, s | after, s |
+| --- | --- | --- | --- |
+| 16 | none | 1.89, 1.49, 1.48 | 1.84, 1.53, 1.53 |
+| 16 | root killed | 3.41, 2.57, 2.83 | 1.95, 1.60, 1.53 |
+| 16 | root paused | 3.66, 3.19, 3.08 | 2.28, 1.87, 2.14 |
+| 16 | owner killed | 3.11, 2.70, 2.47 | 1.87, 1.74, 1.66 |
+| 16 | owner paused | 3.73, 3.06, 3.03 | 2.09, 2.26, 2.64 |
+| 72 | none | 4.73, 2.04, 2.21 | 2.33, 2.10, 2.33 |
+| 72 | owner paused | 7.32, 4.26, 6.05 | 4.35, 6.07, 7.30 |
+
+Four steps of 5 s, whose root is paused at 70%, took 1.90 and 1.82 times their fault-free time before, and 1.00, 0.96 and 0.98 times after.
+
+**The target is met on 16 nodes, and missed for a pause on 72, where nothing was gained.** The owner was replaced in each of those runs. The cause
+is not isolated. In one traced run on a loaded machine, record writes and the description's replicas ended 3 s after the log had marked the node down.
+So calls to or through that node probably wait for the transport's silence timeout, which is 5 s at that size and 0.9 s on 16 nodes. A next
+attempt should fail them when the node is marked down or unresponsive.
+
+**The probes have no measured gain.** They gave no verdict in these runs, since the log was sooner, and have not run on a larger cluster.
+
 `audit --data-size 50MB --nodes 8 --slots 1 --kill 1` has 200,000 steps. These are medians of three alternating runs on a loaded machine.
 The earlier binary was a release build without partitions, and the later one a test build with them, so compare within a row.
 
