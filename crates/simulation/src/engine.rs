@@ -5,7 +5,7 @@
 
 use crate::checker::Checker;
 use crate::random::Random;
-use hashfold_model::rules::compute_resolved_key;
+use hashfold_model::rules::{compute_resolved_key, compute_tail_call_key};
 use hashfold_model::{
     Abort, Application, Argument, Completion, Engine, Execution, Failure, Handle, Hash, Host, Kind,
     Limit, Object, Operation, Outcome, Request, Thunk, Tree, TreeEntry, Usage, Value,
@@ -79,6 +79,14 @@ fn store_child(
 fn compute_key(request: &Request) -> Hash {
     let operation = Operation::Apply(request.application.clone());
     compute_resolved_key(&operation, request.arguments, &mut Vec::new())
+}
+
+/// The key whose record has the execution's claims. Its holders decide whether it may be waived.
+fn compute_claim_key(request: &Request, completion: &Completion) -> Hash {
+    match completion {
+        Completion::Outcome(_) => compute_key(request),
+        Completion::TailCall { .. } => compute_tail_call_key(&compute_key(request)),
+    }
 }
 
 fn parse_argument(application: &Application, index: usize) -> u64 {
@@ -195,9 +203,10 @@ impl Engine for FakeEngine {
         } else {
             self.run_procedure(request, host)
         };
-        if let (Some(charges), Ok(_)) = (&self.charges, &result) {
+        if let (Some(charges), Ok(completion)) = (&self.charges, &result) {
+            let key = compute_claim_key(request, completion);
             // The formula of `docs/cli.md`, for a procedure that reports no bytes.
-            charges.lock().push(Charge { key: compute_key(request), price: 1 + fuel / 1_000_000 });
+            charges.lock().push(Charge { key, price: 1 + fuel / 1_000_000 });
         }
         let Application { args, salt, .. } = request.application;
         tracing::debug!(procedure = args[0], salt, ?result, inputs = ?request.arguments, "executed");

@@ -56,6 +56,12 @@ fn results_stay_available_after_four_nodes_fail() {
     assert_no_violation(&[run_seed(44_042_224, &Options::default())]);
 }
 
+/// On an earlier commit, the checker looked for a tail call's claims at the holders of its resolved key.
+#[test]
+fn waiver_of_a_tail_call_is_accepted() {
+    assert_no_violation(&[run_seed(7_300_178, &Options::default())]);
+}
+
 #[test]
 fn equal_seeds_give_equal_runs() {
     let options = Options::default();
