@@ -30,6 +30,7 @@ That did not end this later stall, which [had another cause](../review-cost.md#l
 ## Test
 
 `crates/node/tests/cluster/fault_commits.rs`: `conflict_is_acknowledged_before_its_many_dependants_are_listed`.
+For the later stall, `review_cost.rs`: `a_review_executes_nothing_for_the_unlisted_dependants_of_a_faulted_resolved_key`.
 
 ## Cost
 

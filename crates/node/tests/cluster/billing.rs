@@ -169,6 +169,58 @@ async fn fault_does_not_reveal_a_dependant_of_another_tenant() {
     assert_eq!(look_up_keys(OTHER_TENANT).await, [Lookup::Faulted; 2]);
 }
 
+/// What `TENANT` observes when it runs the last of `steps`, after a fault of the first.
+/// `is_computed` tells whether `OTHER_TENANT` has computed them before.
+async fn probe_faulted_dependant(steps: &[Value], fuel: u64, is_computed: bool) -> String {
+    let (cluster, modules) = start_cluster(5).await;
+    let (gateway, mut lines) = (cluster.get_gateway(), [&modules, steps].concat());
+    let source_lines = &lines[..=modules.len()];
+    let key = run_as(&cluster, TENANT, source_lines, None).await.outputs[0].computation;
+    let other_lines = if is_computed { &lines } else { source_lines };
+    let output = run_as(&cluster, OTHER_TENANT, other_lines, None).await.outputs[0].computation;
+    let related_keys = Vec::from_iter(is_computed.then_some(output));
+    let tenants = vec![TENANT, OTHER_TENANT];
+    let fault = Fault { key, related_keys, tenants, ..Fault::default() };
+    gateway.control().propose(Command::Fault(fault)).await.unwrap();
+    crate::doubts::wait_for_faults(&cluster, |faults| !faults.needs_review()).await;
+
+    lines.last_mut().unwrap()["limits"] = json!({"fuel": fuel});
+    let graph = parse_graph(&lines);
+    let estimate = gateway.jobs.estimate_job(TENANT, graph.encode().into()).await.unwrap();
+    let report = run_as(&cluster, TENANT, &lines, None).await;
+    let lookups = gateway.jobs.lookup_results(TENANT, &graph.compute_hashes()).await.unwrap();
+    format!("{estimate:?} {} {lookups:?}", describe_report(&report))
+}
+
+async fn assert_dependant_is_hidden(steps: &[Value], fuel: u64) {
+    let expected = probe_faulted_dependant(steps, fuel, false).await;
+    let actual = probe_faulted_dependant(steps, fuel, true).await;
+    assert_eq!(actual, expected, "the job reveals another tenant's step");
+}
+
+/// See `journal/open-bugs/job-reveals-faulted-dependant.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the job reveals another tenant's step")]
+async fn job_does_not_reveal_another_tenants_consumer_of_a_faulted_step() {
+    let steps = [
+        create_step("source", "toolbox", "sum 1", &[]),
+        create_step("sibling", "toolbox", "spin 3000000 sum 2", &[]),
+        create_step("dependant", "toolbox", "sum", &["source", "sibling"]),
+    ];
+    assert_dependant_is_hidden(&steps, 100_000_000).await;
+}
+
+/// See `journal/open-bugs/job-reveals-faulted-dependant.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the job reveals another tenant's step")]
+async fn job_does_not_reveal_another_tenants_waiter_on_a_faulted_step() {
+    let steps = [
+        create_step("source", "toolbox", "sum 1", &[]),
+        json!({"name": "waiter", "procedure": "recursion", "args": ["try"], "thunks": {"0": "source"}}),
+    ];
+    assert_dependant_is_hidden(&steps, 1).await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn failed_job_does_not_pay_for_a_step_that_only_another_tenant_has_finished() {
     let mut prices = Vec::new();

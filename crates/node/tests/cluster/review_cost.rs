@@ -1,10 +1,11 @@
 //! A review executes little more than the suspect's steps, and yields to jobs and lookups.
 
-use crate::doubts::{add_suspect, disable_checks, look_up_again, wait_for_faults};
+use crate::doubts::{add_suspect, disable_checks, is_faulted, look_up_again, wait_for_faults};
 use crate::faulty_engine::{
     COMPILER, FaultyEngine, set_refusal, start_faulty_cluster, start_faulty_nodes,
 };
-use crate::harness::{TENANT, create_step};
+use crate::harness::{TENANT, create_step, parse_graph};
+use hashfold_control::{Command, Fault, ReviewCommand};
 use serde_json::Value;
 use std::{sync::Arc, time::Duration};
 
@@ -119,4 +120,33 @@ async fn a_job_takes_the_slots_of_a_background_review() {
     let review_count = count_executions(&engines) - history_count - STEP_COUNT;
     assert!(review_count < STEP_COUNT / 2, "review_count = {review_count}");
     wait_for_faults(&cluster, |faults| !faults.needs_review()).await;
+}
+
+/// See "Large faults" in `journal/review-cost.md`.
+#[tokio::test(start_paused = true)]
+async fn a_review_executes_nothing_for_the_unlisted_dependants_of_a_faulted_resolved_key() {
+    let (mut cluster, engines) = start_faulty_cluster(disable_checks).await;
+    let mut lines = vec![cluster.upload_module("toolbox").await];
+    let create_consumer =
+        |name: &str, input: &str| create_step(name, "toolbox", "generate 1000 1", &[input]);
+    let value = cluster.upload_blob("value", b"7".to_vec(), 0).await;
+    let resolved_graph = parse_graph(&[lines[0].clone(), value, create_consumer("key", "value")]);
+    let key = resolved_graph.compute_hashes()[0];
+    for index in 1..=50 {
+        let source = format!("source-{index}");
+        lines.push(create_step(&source, "toolbox", &format!("spin {index} sum 7"), &[]));
+        lines.push(create_consumer(&index.to_string(), &source));
+    }
+    let answers = cluster.run_lines(&lines).await.outputs;
+    let history_count = count_executions(&engines);
+    let commands = vec![
+        Command::Review(ReviewCommand::DoubtDependants(vec![key])),
+        Command::Fault(Fault { key, tenants: vec![TENANT], ..Fault::default() }),
+        Command::Review(ReviewCommand::AddSuspect((COMPILER, 0))),
+    ];
+    cluster.get_gateway().control().propose(Command::Batch(commands)).await.unwrap();
+    wait_for_faults(&cluster, |faults| faults.count() > 0 && !faults.needs_review()).await;
+
+    assert!(look_up_again(&cluster, TENANT, &answers).await.iter().all(is_faulted));
+    assert_eq!(count_executions(&engines), history_count);
 }

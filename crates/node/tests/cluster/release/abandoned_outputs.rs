@@ -52,3 +52,30 @@ async fn a_release_removes_the_unreported_outputs_of_an_abandoned_run() {
         assert_eq!(count_readable_objects(&cluster, &[retained_hash]).await, 1);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_sweep_of_a_release_keeps_the_unreported_outputs_of_a_running_job() {
+    let (mut cluster, _) = start_faulty_cluster(disable_checks).await;
+    let (node, module) = (cluster.get_gateway().clone(), cluster.upload_module("toolbox").await);
+    add_suspect(&cluster, 4).await;
+    let failing_lines = [module.clone(), create_step("output", "toolbox", "exit 3", &[])];
+    let failed_job = cluster.run_lines(&failing_lines).await.status.job;
+    let values = Vec::from_iter((1000..1050).map(|value| value.to_string()));
+    let mut lines = vec![module];
+    for value in &values {
+        lines.push(create_step(value, "toolbox", &format!("spin 20000000 sum {value}"), &[]));
+    }
+    let hashes = Vec::from_iter(values.into_iter().map(|v| Object::from_blob(v).handle().hash));
+    cluster.network.block_method(0, REPORT_STEPS);
+    let job = cluster.submit_graph(&parse_graph(&lines), JobOptions::default()).await;
+    crate::maintenance::wait_until("workers store outputs", async || {
+        count_readable_objects(&cluster, &hashes).await >= 20
+    })
+    .await;
+
+    node.retention.release_job(TENANT, failed_job).await.unwrap();
+    assert!(node.control().get_job(job).unwrap().unwrap().end.is_none());
+    cluster.network.heal();
+    cluster.assert_answers(&lines, &cluster.wait_for_report(job).await);
+    assert_eq!(count_readable_objects(&cluster, &hashes).await, hashes.len());
+}
