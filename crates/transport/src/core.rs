@@ -389,6 +389,7 @@ impl Core {
             self.send_ping(origin);
         }
         self.traffic.add_request(method, body.len());
+        tracing::trace!(target: "rpc", origin, method, size_bytes = body.len());
         let core = self.clone();
         let handling = if lane == Lane::Urgent || body.len() <= MAX_INLINE_DECODE_BYTES {
             self.handlers.invoke(origin, method, body)

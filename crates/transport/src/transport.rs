@@ -8,13 +8,28 @@ use hashfold_model::{Map, NodeIndex, ScaleOptions, wire};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::sync::broadcast;
+use tokio::{sync::broadcast, time::Instant};
 
 /// Orders the data directories that have had one index. Only the highest may act as that node.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct FencingToken {
     pub incarnation: u32,
     pub move_count: u32,
+}
+
+/// Logs a call when it ends or is dropped.
+struct CallTrace {
+    to: NodeIndex,
+    method: u16,
+    size_bytes: usize,
+    start_time: Instant,
+}
+
+impl Drop for CallTrace {
+    fn drop(&mut self) {
+        let Self { to, method, size_bytes, start_time } = *self;
+        tracing::trace!(target: "rpc", to, method, size_bytes, duration_ms = start_time.elapsed().as_millis());
+    }
 }
 
 /// One node's RPC endpoint. Clones share it. It stops when its `Tasks` group shuts down.
@@ -84,6 +99,8 @@ impl Transport {
             |reason| CallError::InvalidMessage { node: to, method: R::METHOD, reason };
         let body = encode_message(&request, R::LANE).map_err(create_error)?;
         drop(request);
+        let _trace =
+            CallTrace { to, method: R::METHOD, size_bytes: body.len(), start_time: Instant::now() };
         let exchange = self.core.exchange(to, R::LANE, R::METHOD, body);
         let Ok(reply) = tokio::time::timeout(timeout, exchange).await else {
             return Err(CallError::Timeout { node: to, timeout });

@@ -102,7 +102,8 @@ impl Worker {
         let (interruption, history) = state.executions.remove(group);
         attempt.continuation.history = history;
         let (step, duration_us) = (task.ticket.step, attempt.executing.as_micros() as u64);
-        tracing::trace!(target: "execution", step, duration_us);
+        let (partition, input_count) = (task.ticket.run.partition, task.values.len());
+        tracing::trace!(target: "execution", step, duration_us, partition, input_count);
         if history.memory_bytes > 0 {
             self.memory_available.notify_all();
         }
