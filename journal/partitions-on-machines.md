@@ -9,3 +9,8 @@ Local nodes share cores, have no latency, and pay almost nothing for a packet. S
 3. What does an upload wait for, once it no longer packs?
 
 The cluster has 240 machines because the targets and the earlier profile are for that size.
+
+The second run traces every call, and asks:
+
+4. With each series on one machine, is the tail the 131 MB that the final sum receives? How fast do bare sockets carry them?
+5. Which calls does the rest of the tail wait for?
