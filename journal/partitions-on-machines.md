@@ -14,3 +14,5 @@ The second run traces every call, and asks:
 
 4. With each series on one machine, is the tail the 131 MB that the final sum receives? How fast do bare sockets carry them?
 5. Which calls does the rest of the tail wait for?
+
+The third run asks what pacing and a reserved worker each gain, and whether stripes cause the tail over 72 GB.

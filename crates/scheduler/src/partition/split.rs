@@ -1,6 +1,7 @@
 //! Builds the graph of each partition.
 
 use super::{PartitionIndex, PartitionMap, ROOT_PARTITION};
+use crate::PushMode;
 use crate::progress::Sampling;
 use crate::{Topology, ValueId};
 use bytes::Bytes;
@@ -23,7 +24,7 @@ pub struct PlannedStep {
 pub struct Consumers {
     /// Sorted.
     pub homes: NodeList,
-    pub reads_bytes: bool,
+    pub push_mode: PushMode,
 }
 
 impl Consumers {
@@ -33,17 +34,16 @@ impl Consumers {
         graph: &Graph,
         consumers: impl Iterator<Item = (StepIndex, NodeIndex)>,
     ) -> Self {
-        let (mut homes, mut reads_bytes) = (NodeList::new(), false);
+        let (mut homes, mut push_mode) = (NodeList::new(), PushMode::Never);
         for (consumer, home) in consumers {
             if homes.last() != Some(&home) {
                 homes.push(home);
             }
-            // Only an application reads bytes, and its procedure is its one certainly readable edge.
-            reads_bytes |= graph.get_edges(consumer)[0].is_readable();
+            push_mode = push_mode.max(PushMode::from_edges(graph.get_edges(consumer)));
         }
         homes.sort_unstable();
         homes.dedup();
-        Self { homes, reads_bytes }
+        Self { homes, push_mode }
     }
 }
 
