@@ -27,9 +27,8 @@ pub use bill::{Bill, ProcedureTotals, WaivedTotals};
 pub use ledger::{BlockStatements, Charge, Ledger, PaymentStatus, RecordedCost, Spending};
 pub use messages::{
     AssignedStep, Assignment, Binding, ExecutionMode, ExportDestination, FinishedStep, KnownValue,
-    LazyLimits, LoadSignal, Loan, MissingInput, Payer, PushMode, Refusal, Report, Route,
-    RunContext, RunId, RunOwner, StepReport, StepRequest, StepResult, TINY_VALUE_BYTES, ValueId,
-    WorkerStatus,
+    LazyLimits, LoadSignal, Loan, MissingInput, Payer, Refusal, Report, Route, RunContext, RunId,
+    RunOwner, StepReport, StepRequest, StepResult, TINY_VALUE_BYTES, ValueId, WorkerStatus,
 };
 pub use partition::{
     Acknowledgement, Consumers, DemandLevel, Epoch, Export, Import, JobSeal, OwnerEntry,

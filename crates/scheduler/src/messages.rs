@@ -279,7 +279,8 @@ pub struct AssignedStep {
     /// The homes of the step's consumers.
     pub destinations: NodeList,
     pub exports: Box<[ExportDestination]>,
-    pub push_mode: PushMode,
+    /// Whether a consumer reads the bytes.
+    pub pushes_bytes: bool,
     /// The value has many consumers.
     pub is_shared: bool,
     /// The value is an output of the run, so it is live until the run ends.
@@ -313,33 +314,7 @@ pub struct Route {
     pub step: StepIndex,
     pub destinations: NodeList,
     pub exports: Box<[ExportDestination]>,
-    pub push_mode: PushMode,
-}
-
-/// How a value's bytes reach its consumers. The highest mode among them applies.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum PushMode {
-    /// No consumer reads the bytes.
-    #[default]
-    Never,
-    Immediate,
-    /// A consumer has so many inputs that their producers together could flood its node.
-    Paced,
-}
-
-impl PushMode {
-    const MIN_PACED_INPUT_COUNT: usize = 128;
-
-    /// The mode for the inputs of a step with `edges`.
-    #[inline]
-    pub(crate) fn from_edges(edges: &[Edge]) -> Self {
-        // Only an application reads bytes, and its procedure is its one certainly readable edge.
-        match edges.first().is_some_and(|edge| edge.is_readable()) {
-            false => Self::Never,
-            true if edges.len() > Self::MIN_PACED_INPUT_COUNT => Self::Paced,
-            true => Self::Immediate,
-        }
-    }
+    pub pushes_bytes: bool,
 }
 
 /// Additions to a worker's part of a run. An empty assignment asks for the worker's status.

@@ -2,20 +2,15 @@
 //!
 //! A small value travels with its bytes while the receiver has credit. Any other is lent, and the
 //! receiver fetches it. Nothing waits for a timer: the transport batches while a socket is busy.
-//!
-//! The inputs of a wide step are *paced*: each sender has one message in flight, of its share of a
-//! window. Otherwise they would all queue at the receiver's link, ahead of its other messages.
 
 use super::{Arrival, Delivery, Worker, WorkerRun};
 use crate::rpc::{CALL_TIMEOUT, Deliver, DeliverBulk, ReleaseLoans};
 use crate::services::{Hold, Release};
 use bytes::Bytes;
 use hashfold_model::{CHUNK_BYTES, Handle, Kind, Map, NodeIndex, Object};
-use hashfold_scheduler::{
-    AssignedStep, KnownValue, PushMode, Route, RunId, TINY_VALUE_BYTES, ValueId,
-};
+use hashfold_scheduler::{AssignedStep, KnownValue, Route, RunId, TINY_VALUE_BYTES, ValueId};
 use parking_lot::Mutex;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 /// A value is pushed if all its copies together fit in this many bytes. A larger broadcast is
 /// fetched down a tree.
@@ -24,9 +19,6 @@ const MAX_PUSHED_BYTES: u64 = CHUNK_BYTES;
 const CREDIT_BYTES: u64 = 8 << 20;
 /// A message that completes this many bytes is acknowledged, which returns their credit.
 const ACKNOWLEDGED_BYTES: u64 = 256 << 10;
-
-/// Bounds the paced bytes that all nodes together have in flight to one node.
-const GATHER_WINDOW_BYTES: u64 = 16 << 20;
 
 /// This many messages for one node pay for a connection to it, which saves each of them a hop.
 const DIRECT_MESSAGE_COUNT: u64 = 16;
@@ -37,25 +29,6 @@ struct Credit {
     used_bytes: u64,
     /// The part of `used_bytes` that no call in flight will return.
     unrequested_bytes: u64,
-    /// Set while a task sends paced values.
-    paced_values: Option<VecDeque<(RunId, KnownValue)>>,
-}
-
-impl Credit {
-    /// Takes the oldest value, and the following ones of its run that fit in `max_bytes` with it.
-    fn take_paced_message(&mut self, max_bytes: u64) -> Option<Deliver> {
-        self.paced_values.take_if(|queue| queue.is_empty());
-        let queue = self.paced_values.as_mut()?;
-        let (run, first) = queue.pop_front()?;
-        let (mut size_bytes, mut values) = (first.location.handle.size, vec![first]);
-        while let Some((_, value)) = queue.pop_front_if(|(next_run, value)| {
-            *next_run == run && size_bytes + value.location.handle.size <= max_bytes
-        }) {
-            size_bytes += value.location.handle.size;
-            values.push(value);
-        }
-        Some(Deliver { run, values })
-    }
 }
 
 #[derive(Default)]
@@ -75,27 +48,21 @@ impl Worker {
     pub(super) fn send_deliveries(&self, deliveries: Vec<Delivery>) {
         let mut messages: BTreeMap<(NodeIndex, RunId), Vec<KnownValue>> = BTreeMap::new();
         for Delivery { run, attachment, route, value, hold } in deliveries {
-            let Route { step, destinations, exports, push_mode } = route;
+            let Route { step, destinations, exports, pushes_bytes } = route;
             let handle = value.location.handle;
-            let bytes = (push_mode != PushMode::Never
-                && is_pushed(&handle, destinations.len() + exports.len()))
-            .then(|| self.read_small_blob(&handle))
-            .flatten();
-            let is_paced = push_mode == PushMode::Paced && handle.size > TINY_VALUE_BYTES;
+            let bytes = (pushes_bytes && is_pushed(&handle, destinations.len() + exports.len()))
+                .then(|| self.read_small_blob(&handle))
+                .flatten();
             let exports =
                 exports.iter().map(|to| (to.node, run.with_partition(to.partition), to.step));
             for (node, consuming_run, step) in
                 destinations.iter().map(|node| (*node, run, step)).chain(exports)
             {
                 let mut value = KnownValue { id: ValueId::Step(step), ..value.clone() };
-                value.bytes = (bytes.clone()).filter(|_| {
-                    node != self.index && self.take_credit(node, handle.size, is_paced)
-                });
+                value.bytes = (bytes.clone())
+                    .filter(|_| node != self.index && self.take_credit(node, handle.size));
                 self.lend_unless_pushed((run, &attachment), &mut value, hold.as_ref());
-                match is_paced && value.bytes.is_some() {
-                    true => self.queue_paced_value(node, consuming_run, value),
-                    false => messages.entry((node, consuming_run)).or_default().push(value),
-                }
+                messages.entry((node, consuming_run)).or_default().push(value);
             }
         }
         for ((node, run), values) in messages {
@@ -136,13 +103,13 @@ impl Worker {
         }
     }
 
-    fn take_credit(&self, node: NodeIndex, size_bytes: u64, is_paced: bool) -> bool {
+    fn take_credit(&self, node: NodeIndex, size_bytes: u64) -> bool {
         let mut credits = self.credits.0.lock();
         let credit = credits.entry(node).or_default();
         let is_granted = credit.used_bytes < CREDIT_BYTES || size_bytes <= TINY_VALUE_BYTES;
         if is_granted {
             credit.used_bytes += size_bytes;
-            credit.unrequested_bytes += if is_paced { 0 } else { size_bytes };
+            credit.unrequested_bytes += size_bytes;
         }
         is_granted
     }
@@ -160,38 +127,16 @@ impl Worker {
         }
         let Some(returned_bytes) = returned_bytes else { return self.transport.send(to, message) };
         let worker = self.clone();
-        self.tasks.spawn(async move { worker.call_receiver(to, message, returned_bytes).await });
-    }
-
-    async fn call_receiver(&self, to: NodeIndex, message: Deliver, returned_bytes: u64) {
-        let result = match count_bytes(&message.values) >= ACKNOWLEDGED_BYTES {
-            true => self.transport.call(to, DeliverBulk(message), CALL_TIMEOUT).await,
-            false => self.transport.call(to, message, CALL_TIMEOUT).await,
-        };
-        if let Err(error) = result {
-            tracing::debug!(%error, "a delivery may be lost; its coordinator will repeat it");
-        }
-        self.credits.0.lock().entry(to).or_default().used_bytes -= returned_bytes;
-    }
-
-    fn queue_paced_value(&self, to: NodeIndex, run: RunId, value: KnownValue) {
-        let mut credits = self.credits.0.lock();
-        let queue = &mut credits.entry(to).or_default().paced_values;
-        let is_sending = queue.is_some();
-        queue.get_or_insert_default().push_back((run, value));
-        drop(credits);
-        if !is_sending {
-            self.tasks.spawn(self.clone().send_paced_values(to));
-        }
-    }
-
-    async fn send_paced_values(self, to: NodeIndex) {
-        let max_bytes = GATHER_WINDOW_BYTES / self.get_view().members().len().max(1) as u64;
-        let take_message = || self.credits.0.lock().get_mut(&to)?.take_paced_message(max_bytes);
-        while let Some(message) = take_message() {
-            let size_bytes = count_bytes(&message.values);
-            self.call_receiver(to, message, size_bytes).await;
-        }
+        self.tasks.spawn(async move {
+            let result = match count_bytes(&message.values) >= ACKNOWLEDGED_BYTES {
+                true => worker.transport.call(to, DeliverBulk(message), CALL_TIMEOUT).await,
+                false => worker.transport.call(to, message, CALL_TIMEOUT).await,
+            };
+            if let Err(error) = result {
+                tracing::debug!(%error, "a delivery may be lost; its coordinator will repeat it");
+            }
+            worker.credits.0.lock().entry(to).or_default().used_bytes -= returned_bytes;
+        });
     }
 
     pub(super) fn handle_delivery(&self, Deliver { run, mut values }: Deliver) {
@@ -238,35 +183,5 @@ impl Worker {
         let pin = self.store.pin(handle.hash);
         let is_local = self.store.find_handle(&handle.hash).is_some();
         Arrival { is_local, hold: if is_local { Some(pin.into()) } else { loan } }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use hashfold_model::Location;
-
-    #[test]
-    fn paced_message_has_one_run_and_exceeds_its_limit_only_with_a_single_value() {
-        let create_entry = |(partition, size)| {
-            let handle = Handle { kind: Kind::Blob, size, hash: Kind::Blob.hash_bytes(&[]) };
-            let value = KnownValue {
-                id: ValueId::Step(0),
-                location: Location { handle, holders: Default::default() },
-                is_shared: false,
-                is_exclusive: false,
-                key_prefix: None,
-                bytes: None,
-                loan: None,
-            };
-            (RunId { origin: 0, serial: 0, partition }, value)
-        };
-        let queue = [(0, 150), (0, 60), (0, 40), (0, 1), (1, 2)].map(create_entry);
-        let mut credit = Credit { paced_values: Some(queue.into()), ..Credit::default() };
-        let sizes: Vec<Vec<u64>> = std::iter::from_fn(|| credit.take_paced_message(100))
-            .map(|message| message.values.iter().map(|value| value.location.handle.size).collect())
-            .collect();
-        assert_eq!(sizes, [vec![150], vec![60, 40], vec![1], vec![2]]);
-        assert!(credit.paced_values.is_none(), "the next value must start a new task");
     }
 }

@@ -1,7 +1,6 @@
 //! Builds the graph of each partition.
 
 use super::{PartitionIndex, PartitionMap, ROOT_PARTITION};
-use crate::PushMode;
 use crate::progress::Sampling;
 use crate::{Topology, ValueId};
 use bytes::Bytes;
@@ -24,7 +23,7 @@ pub struct PlannedStep {
 pub struct Consumers {
     /// Sorted.
     pub homes: NodeList,
-    pub push_mode: PushMode,
+    pub reads_bytes: bool,
 }
 
 impl Consumers {
@@ -34,16 +33,17 @@ impl Consumers {
         graph: &Graph,
         consumers: impl Iterator<Item = (StepIndex, NodeIndex)>,
     ) -> Self {
-        let (mut homes, mut push_mode) = (NodeList::new(), PushMode::Never);
+        let (mut homes, mut reads_bytes) = (NodeList::new(), false);
         for (consumer, home) in consumers {
             if homes.last() != Some(&home) {
                 homes.push(home);
             }
-            push_mode = push_mode.max(PushMode::from_edges(graph.get_edges(consumer)));
+            // Only an application reads bytes, and its procedure is its one certainly readable edge.
+            reads_bytes |= graph.get_edges(consumer)[0].is_readable();
         }
         homes.sort_unstable();
         homes.dedup();
-        Self { homes, push_mode }
+        Self { homes, reads_bytes }
     }
 }
 

@@ -7,7 +7,7 @@
 use super::chains::Chains;
 use super::estimates::{Estimates, iterate_data_inputs};
 use super::{PlacementPolicy, Planner, PlanningState};
-use crate::{PushMode, ValueId};
+use crate::ValueId;
 use hashfold_model::{Map, NodeIndex, StepIndex};
 
 const TRANSFER_NS_PER_BYTE: u64 = 8;
@@ -18,10 +18,6 @@ const REQUEST_NS: u64 = 10_000;
 const LATER_HOLDER_DIVISOR: u64 = 16;
 /// A value with this many consumers for each worker reaches every worker, so it attracts no step.
 const BROADCAST_CONSUMERS_PER_WORKER: usize = 2;
-/// What receiving one input costs the home of a wide step.
-const GATHER_NS_PER_INPUT: u64 = 700_000;
-/// At most one worker in this many is reserved for a wide step.
-const WORKERS_PER_RESERVATION: usize = 48;
 const UNPLACED: u32 = u32::MAX;
 
 /// Numbers for a few of the workers, cleared in time proportional to those.
@@ -65,8 +61,6 @@ struct Placement<'a, S> {
     savings: SparseTotals,
     /// The worker that receives the steps that nothing attracts.
     cursor: usize,
-    /// Each wide step that has a worker to itself, with that worker.
-    reservations: Vec<(StepIndex, usize)>,
 }
 
 pub(super) fn place_steps<S: PlanningState>(
@@ -86,13 +80,11 @@ pub(super) fn place_steps<S: PlanningState>(
         quota_per_slot: 0,
         savings: SparseTotals::new(workers.len()),
         cursor: workers.partition_point(|worker| worker.node < planner.first_node) % workers.len(),
-        reservations: Vec::new(),
     };
     let (selections, mut others): (Vec<StepIndex>, Vec<StepIndex>) = steps
         .iter()
         .filter(|step| chains.is_head(**step))
         .partition(|step| estimates.get(**step).source.is_some());
-    placement.reserve_workers(&others);
     others.sort_by_key(|step| chains.get_level(*step));
     for level in others.chunk_by(|a, b| chains.get_level(*a) == chains.get_level(*b)) {
         placement.place_level(level);
@@ -112,39 +104,7 @@ impl<S: PlanningState> Placement<'_, S> {
 
     fn is_allowed(&self, step: StepIndex, worker: usize) -> bool {
         let node = self.planner.workers[worker].node;
-        !self.planner.state.list_excluded_nodes(step).contains(&node) && !self.is_reserved(worker)
-    }
-
-    fn is_reserved(&self, worker: usize) -> bool {
-        self.reservations.iter().any(|(_, reserved)| *reserved == worker)
-    }
-
-    /// A step whose inputs take longer to receive than a worker's share of the run gets a worker to
-    /// itself. Other steps there would compete with the transfers, and the wide step waits for both.
-    fn reserve_workers(&mut self, steps: &[StepIndex]) {
-        let Planner { graph, state, workers, policy, .. } = *self.planner;
-        let max_count = workers.len() / WORKERS_PER_RESERVATION;
-        if max_count == 0 || policy == PlacementPolicy::Random {
-            return;
-        }
-        let total_ns: u64 = steps.iter().map(|step| self.chains.get_cost_ns(*step)).sum();
-        let is_bottleneck = |step: &StepIndex| {
-            let inputs = graph.iterate_demands(*step);
-            let planned_inputs = inputs.filter(|input| self.estimates.get(*input).cost_ns > 0);
-            PushMode::from_edges(graph.get_edges(*step)) == PushMode::Paced
-                && GATHER_NS_PER_INPUT * planned_inputs.count() as u64
-                    >= total_ns / workers.len() as u64
-        };
-        let wide_steps = Vec::from_iter(steps.iter().copied().filter(is_bottleneck));
-        // A retried step may have no other worker.
-        let has_exclusions = || steps.iter().any(|s| !state.list_excluded_nodes(*s).is_empty());
-        if (1..=max_count).contains(&wide_steps.len()) && !has_exclusions() {
-            let stride = workers.len() / (wide_steps.len() + 1);
-            let reserved = (1..).map(|index| (self.cursor + index * stride) % workers.len());
-            self.reservations = wide_steps.into_iter().zip(reserved).collect();
-            let slot_counts = self.reservations.iter().map(|(_, w)| self.get_slot_count(*w));
-            self.slot_count = self.slot_count.saturating_sub(slot_counts.sum()).max(1);
-        }
+        !self.planner.state.list_excluded_nodes(step).contains(&node)
     }
 
     fn get_slot_count(&self, worker: usize) -> u64 {
@@ -175,10 +135,6 @@ impl<S: PlanningState> Placement<'_, S> {
                 let draw = u64::from(step).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 33;
                 self.cursor = draw as usize % self.planner.workers.len();
                 self.assign_step(step, self.find_allowed_worker(step, self.cursor));
-                continue;
-            }
-            if let Some(&(_, worker)) = self.reservations.iter().find(|(wide, _)| *wide == step) {
-                self.assign_step(step, worker);
                 continue;
             }
             self.compute_savings(step);
@@ -253,7 +209,7 @@ impl<S: PlanningState> Placement<'_, S> {
             };
             let mut rotation =
                 (0..worker_count).map(|offset| (self.cursor + offset) % worker_count);
-            if let Some(worker) = rotation.find(|w| has_room(w) && !self.is_reserved(*w)) {
+            if let Some(worker) = rotation.find(has_room) {
                 self.cursor = worker;
                 return self.find_allowed_worker(step, worker);
             }

@@ -217,22 +217,3 @@ fn consumers_that_can_run_together_form_no_chain() {
     let consumers: Vec<_> = (0..4).map(|_| scenario.add_consumer(&[source])).collect();
     assert_eq!(scenario.plan(4, 1).count_by_node(&consumers, 4), [1; 4]);
 }
-
-#[test]
-fn a_wide_step_has_a_worker_to_itself_only_if_receiving_its_inputs_bounds_the_run() {
-    for (node_count, input_bytes, is_reserved) in
-        [(48, 8 << 10, true), (47, 8 << 10, false), (48, 100 * MEGABYTE, false)]
-    {
-        let mut scenario = Scenario::default();
-        let add_step = |index: u32| {
-            let input = scenario.add_input(input_bytes, &[index % node_count]);
-            scenario.add_step(&[input])
-        };
-        let steps: Vec<_> = (0..480).map(add_step).collect();
-        let sum = scenario.add_consumer(&steps);
-        let choices = scenario.plan(node_count, 1);
-        let counts = choices.count_by_node(&steps, node_count as usize);
-        assert_eq!(counts[choices.get_node(sum) as usize] == 0, is_reserved, "{counts:?}");
-        assert!(counts.iter().all(|count| *count <= 11), "{counts:?}");
-    }
-}

@@ -10,8 +10,8 @@ use super::values::{SlotIndex, ValueSlot};
 use super::{Queue, QueueData, Run, RunEditor, Shared, Ticket, Turn};
 use crate::messages::EDGE_BYTES;
 use crate::{
-    AssignedStep, Assignment, PushMode, RunContext, RunId, ShippedOperation, StepRequest,
-    StepResult, TINY_VALUE_BYTES,
+    AssignedStep, Assignment, RunContext, RunId, ShippedOperation, StepRequest, StepResult,
+    TINY_VALUE_BYTES,
 };
 use hashfold_model::{CHUNK_BYTES, Edge, NodeIndex, Selector, Set, StepIndex};
 use std::collections::{BTreeSet, BinaryHeap};
@@ -365,9 +365,7 @@ impl<D: QueueData> RunEditor<'_, D> {
                 assigned.destinations.retain(|node| *node != local_node);
             } else if !assigned.destinations.contains(&local_node) {
                 assigned.destinations.push(local_node);
-                if slot.reader_rank != u32::MAX {
-                    assigned.push_mode = assigned.push_mode.max(PushMode::Immediate);
-                }
+                assigned.pushes_bytes |= slot.reader_rank != u32::MAX;
             }
             assigned.binding = assigned.binding.advance_by_handover();
             assigned.is_movable = assigned.binding.allows_handover();

@@ -4,8 +4,8 @@ use super::fetching::Locality;
 use super::values::SlotIndex;
 use super::{Account, Arrival, Queue, QueueData, RunEditor, Task, Ticket};
 use crate::{
-    AssignedStep, Binding, ExecutionMode, KnownValue, MissingInput, PushMode, Route, StepReport,
-    StepResult, ValueId,
+    AssignedStep, Binding, ExecutionMode, KnownValue, MissingInput, Route, StepReport, StepResult,
+    ValueId,
 };
 use hashfold_model::{
     CHUNK_BYTES, Edge, Handle, Hash, Kind, Limits, Location, NodeList, Operation, Set, StepIndex,
@@ -236,7 +236,7 @@ impl<D: QueueData> RunEditor<'_, D> {
             known.assigned.binding = known.assigned.binding.max(assigned.binding);
             known.assigned.destinations = assigned.destinations;
             known.assigned.exports = assigned.exports;
-            known.assigned.push_mode = assigned.push_mode;
+            known.assigned.pushes_bytes = assigned.pushes_bytes;
             // A further handover would give the step the binding of its next assignment.
             if !known.assigned.binding.allows_handover() {
                 known.assigned.is_movable = false;
@@ -334,11 +334,10 @@ impl<D: QueueData> RunEditor<'_, D> {
         slot.is_exclusive = assigned.exports.is_empty()
             && assigned.destinations.iter().all(|node| *node == local_node);
         if !slot.is_exclusive {
-            let AssignedStep { destinations, exports, push_mode, .. } = assigned;
+            let AssignedStep { destinations, exports, pushes_bytes, .. } = assigned;
             let nodes =
                 destinations.iter().copied().chain(exports.iter().map(|export| export.node));
-            readers
-                .extend(nodes.filter(|node| push_mode != PushMode::Never && *node != local_node));
+            readers.extend(nodes.filter(|node| pushes_bytes && *node != local_node));
             readers.dedup();
             let location = location.clone();
             let is_exclusive = destinations.len() + exports.len() == 1;
@@ -352,7 +351,7 @@ impl<D: QueueData> RunEditor<'_, D> {
                 loan: None,
             };
             let hold = arrival.hold.clone();
-            self.deliver_value(value, hold, Route { step, destinations, exports, push_mode });
+            self.deliver_value(value, hold, Route { step, destinations, exports, pushes_bytes });
         }
         if is_usable {
             self.run.values[output].key_prefix = key_prefix;

@@ -52,7 +52,7 @@ fn create_assignment(inputs: &[&[Edge]], mut values: Vec<KnownValue>) -> Assignm
             computation: None,
             destinations: NodeList::new(),
             exports: Box::default(),
-            push_mode: crate::PushMode::Immediate,
+            pushes_bytes: true,
             is_shared: false,
             is_output: false,
             is_returned: false,

@@ -264,7 +264,7 @@ impl<D: QueueData> RunEditor<'_, D> {
         if let Some(queued) = self.run.steps.get_mut(&route.step) {
             queued.assigned.destinations = route.destinations;
             queued.assigned.exports = route.exports;
-            queued.assigned.push_mode = route.push_mode;
+            queued.assigned.pushes_bytes = route.pushes_bytes;
         } else if let Some(slot) = self.run.values.find_slot(ValueId::Step(route.step))
             && let slot = &self.run.values[slot]
             && let Some(value) = slot.describe().filter(|value| value.key_prefix.is_some())

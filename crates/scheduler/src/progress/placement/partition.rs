@@ -75,7 +75,7 @@ impl PartitionPlacement {
         for &Export { importer: partition, import_step: step, ref consumers, .. } in exports {
             let homes = consumers.homes.iter();
             destinations.extend(homes.map(|&node| ExportDestination { node, partition, step }));
-            route.push_mode = route.push_mode.max(consumers.push_mode);
+            route.pushes_bytes |= consumers.reads_bytes;
         }
         route.exports = destinations.into();
     }

@@ -159,7 +159,7 @@ impl Placement {
     ) -> AssignedStep {
         let (state, mode) =
             (&dependencies.steps[step], self.choose_mode(dependencies, verification, step));
-        let Route { destinations, exports, push_mode, .. } = self.find_route(dependencies, step);
+        let Route { destinations, exports, pushes_bytes, .. } = self.find_route(dependencies, step);
         let attempt = self.attempts.get(step);
         let has_demands = dependencies.graph.iterate_demands(step).next().is_some();
         AssignedStep {
@@ -172,7 +172,7 @@ impl Placement {
             computation: has_demands.then(|| dependencies.hashes[step as usize]),
             destinations,
             exports,
-            push_mode,
+            pushes_bytes,
             is_shared: self.is_shared(dependencies, ValueId::Step(step)),
             is_output: state.is_output(),
             is_returned: dependencies.context.is_described()
@@ -226,7 +226,7 @@ impl Placement {
         }
         let find_home = |consumer: &_| Some((*consumer, self.dispatcher.find_worker(*consumer)?));
         let consumers = dependencies.topology.get_consumers(step).iter().filter_map(find_home);
-        Consumers { homes: route.destinations, push_mode: route.push_mode } =
+        Consumers { homes: route.destinations, reads_bytes: route.pushes_bytes } =
             Consumers::new(&dependencies.graph, consumers);
         self.partition.add_exports(&mut route);
         route
