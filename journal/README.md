@@ -30,6 +30,7 @@ Start with [the main design decisions](design.md). [Assumptions](assumptions.md)
 - [The parts of a run](progress-parts.md): splitting `Progress` by concern.
 - [Taking over a running job](takeover.md): replayed reports, replaced owners, and probes.
 - [Partitions of a run](partitions.md): imports, messages between owners, and seals.
+- [Partitions on machines](partitions-on-machines.md): three runs on 240 machines, and what their tails wait for.
 - [A worker's messages](worker-messages.md): subscriptions, homes of shards, and values across partitions.
 - [Typed aborts](typed-aborts.md): reasons instead of messages.
 - [Slow nodes](slow-nodes.md): copies, hedged reads and outliers.
