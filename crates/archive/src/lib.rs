@@ -29,7 +29,7 @@ mod transfer;
 
 pub use background::PauseGuard;
 pub use deferral::PackingEstimate;
-pub use manifest::{find_output_epoch, mark_output_coverage};
+pub use manifest::{find_output_epoch, mark_output_coverage, update_output_epoch};
 pub use packer::PackingOptions;
 pub use protect::CoverJob;
 pub use restore::{CoveredObjects, RestorationCounts};

@@ -77,6 +77,15 @@ pub fn mark_output_coverage(coverage: &mut Coverage, removal_epoch: u64) {
     }
 }
 
+/// Replaces the epoch of [`mark_output_coverage`]. Any other `coverage` stays unchanged.
+pub fn update_output_epoch(coverage: &mut Coverage, removal_epoch: u64) {
+    if let Coverage::Packs { manifest: encoded, .. } = coverage
+        && let Some(Manifest::Outputs { manifest, .. }) = Manifest::decode(encoded)
+    {
+        *encoded = Manifest::Outputs { removal_epoch, manifest }.encode().into();
+    }
+}
+
 /// The epoch of [`mark_output_coverage`], or `None` if `coverage` has no packs of outputs.
 pub fn find_output_epoch(coverage: &Coverage) -> Option<u64> {
     let Coverage::Packs { manifest, .. } = coverage else { return None };

@@ -67,11 +67,15 @@ impl Jobs {
         if let Some(coverage) = self.storage.find_output_packs(entry) {
             let roots = iterate_values(&report).map(|(_, hash)| hash).collect();
             let token = self.storage.read_pack_token(entry);
-            let result = self.archive.restore_lost_objects(coverage, token, roots).await;
-            return result.map(|()| report).map_err(|error| {
-                let job = entry.id;
-                JobError::Unavailable(format!("cannot restore the outputs of job {job}: {error}"))
-            });
+            let Err(error) = self.archive.restore_lost_objects(coverage, token, roots).await else {
+                return Ok(report);
+            };
+            let message = format!("cannot restore the outputs of job {}: {error}", entry.id);
+            // The inputs have no packs, so a recomputation would wait for the nodes that are down.
+            if self.storage.has_three_nodes_down() {
+                return Err(JobError::Unavailable(message));
+            }
+            tracing::debug!("{message}");
         }
         // The recomputation would wait for inputs on nodes that are down.
         if self.storage.has_three_nodes_down()

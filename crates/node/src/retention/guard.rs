@@ -7,6 +7,7 @@
 use super::roots::{ReachedObjects, find_stored_hash};
 use super::{Retention, create_unavailable_error};
 use crate::types::{Answer, JobError};
+use hashfold_archive::update_output_epoch;
 use hashfold_control::{Applied, Command, ControlError, Lookup, Rejection, RetentionCommand};
 use hashfold_model::{Hash, JobId, Kind, Outcome, Set, TenantId};
 use hashfold_replication::{GrantState, LocateError};
@@ -62,6 +63,18 @@ fn list_attachments(commands: &[Command]) -> Vec<Hash> {
         _ => Vec::new(),
     };
     commands.iter().flat_map(list_hashes).collect()
+}
+
+/// An output may be removed and stored again after it was packed. With their earlier epoch, the
+/// packs could not restore it.
+fn update_output_epochs(commands: &mut [Command], epoch: u64) {
+    for command in commands {
+        match command {
+            Command::Batch(commands) => update_output_epochs(commands, epoch),
+            Command::Accept { coverage, .. } => update_output_epoch(coverage, epoch),
+            _ => {}
+        }
+    }
 }
 
 impl Retention {
@@ -282,7 +295,7 @@ impl Retention {
         let mut hashes = reached.hashes;
         hashes.extend(blobs.iter().map(|blob| blob.hash).chain(list_attachments(&commands)));
         self.check_tombstones(tenant, &hashes).await?;
-        self.propose_root(guard, &hashes, None, commands, |_, _| {}).await
+        self.propose_root(guard, &hashes, None, commands, update_output_epochs).await
     }
 
     /// Keeps a retry short, so that frequent removals cannot starve a job with many outputs.

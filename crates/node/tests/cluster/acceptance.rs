@@ -4,12 +4,14 @@ use crate::harness::{Cluster, TENANT, create_step, parse_graph};
 use crate::restoration::{count_readable_objects, sum_method_bytes};
 use hashfold_archive::find_output_epoch;
 use hashfold_control::JobEntry;
-use hashfold_model::{Answer, Hash, NodeIndex};
+use hashfold_model::{Answer, Hash, JobId, NodeIndex, Object};
 use hashfold_node::{JobOptions, NodeOptions};
 use serde_json::Value;
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
 
+const CONTROL_PACKET: u16 = 100;
+const READ_FRAGMENT: u16 = 302;
 const PACK_OBJECTS: u16 = 310;
 const INPUT_COUNT: usize = 300;
 const INPUT_BYTES: usize = 32 << 10;
@@ -130,5 +132,61 @@ async fn check_job_with_large_outputs(configure: fn(&mut NodeOptions)) {
     let entry = submit_until_accepted(&mut cluster, &lines).await;
     assert!(!has_output_coverage(&entry));
     assert!(sum_fragment_bytes(&cluster) < 3 * TOTAL_INPUT_BYTES);
+    check_outputs_after_minority_loss(&mut cluster, &entry, &lines).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_output_is_recomputed_if_its_pack_does_not_decode() {
+    let mut cluster = Cluster::start_with_options(7, lower_packing_threshold).await;
+    let lines = upload_inputs(&mut cluster, "sum").await;
+    let entry = submit_until_accepted(&mut cluster, &lines).await;
+    assert!(has_output_coverage(&entry));
+    let hash = cluster.wait_for_report(entry.id).await.outputs[1].get_result().unwrap().hash;
+    for (index, node) in &cluster.nodes {
+        node.store().remove_objects(&[hash]).unwrap();
+        cluster.network.block_method(*index, READ_FRAGMENT);
+    }
+    let report = cluster.get_gateway().jobs.wait_for_report(TENANT, entry.id).await.unwrap();
+    cluster.assert_answers(&lines, &report);
+    assert!(cluster.nodes.values().any(|node| node.store().is_durable(&hash)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn packs_restore_outputs_that_were_removed_and_stored_again_before_their_acceptance() {
+    for deletion_delay_ms in [0, 4] {
+        check_deletion_during_packing(deletion_delay_ms).await;
+    }
+}
+
+async fn check_deletion_during_packing(deletion_delay_ms: u64) {
+    let mut cluster = Cluster::start_with_options(7, lower_packing_threshold).await;
+    let lines = upload_inputs(&mut cluster, "sum").await;
+    let outputs =
+        (0..INPUT_COUNT).map(|index| Object::from_blob((2 * index).to_string().into_bytes()));
+    let hashes = Vec::from_iter(outputs.clone().map(|output| output.handle().hash));
+    let uploads = Vec::from_iter(outputs.zip(hashes.iter().map(|hash| hash.get_prefix())));
+    cluster.get_gateway().retention.upload_objects(TENANT, uploads.clone()).await.unwrap();
+    let leader_index = cluster.get_gateway().control().get_status().leader.unwrap();
+    let coordinator_index = (leader_index + 1) % 7;
+    let (leader, coordinator) = (&cluster.nodes[&leader_index], &cluster.nodes[&coordinator_index]);
+    let (job, graph) = (JobId([7; 16]), parse_graph(&lines));
+    let options = JobOptions { requires_acceptance: true, ..JobOptions::default() };
+    coordinator.jobs.submit_job(TENANT, job, graph.encode().into(), options).await.unwrap();
+
+    // The coordinator learns of the deletion only after the second upload.
+    while sum_fragment_bytes(&cluster) == 0 {
+        sleep(Duration::from_millis(1)).await;
+    }
+    sleep(Duration::from_millis(deletion_delay_ms)).await;
+    cluster.network.block_method(coordinator_index, CONTROL_PACKET);
+    leader.retention.delete_uploads(TENANT, hashes.clone(), false, None).await.unwrap();
+    assert!(leader.control().read_tombstone(TENANT, hashes[1]).unwrap() > 0);
+    leader.retention.upload_objects(TENANT, uploads).await.unwrap();
+    sleep(Duration::from_millis(100)).await;
+    cluster.network.heal();
+
+    leader.jobs.wait_until_accepted(TENANT, job).await.unwrap();
+    let entry = leader.control().get_job(job).unwrap().unwrap();
+    assert!(has_output_coverage(&entry));
     check_outputs_after_minority_loss(&mut cluster, &entry, &lines).await;
 }
