@@ -17,6 +17,8 @@ The second run traces every call, and asks:
 
 The third run asks what pacing and a reserved worker each gain, and whether stripes cause the tail over 72 GB.
 
+The fourth run asks what a takeover and the loss of 119 machines now cost a long job. Links and cores bound a restoration, and local nodes share both.
+
 ## Results
 
 Each run had a fresh cluster of 240 one-core machines, and every answer was checked. Traffic passes through software tunnels on the same core, and
