@@ -279,3 +279,20 @@ lost disks does. After removals, the voters' change without packing was not caug
 
 A trial that emptied five of 12 disks and let them rejoin reported three violations, which were the checker's own. It did not know
 the code `lost`, and required unpacked objects to survive. `--emptied-minority` now declares that case.
+
+### Timeouts under CPU overload
+
+On `3f4bf0b`, 15 of 24 scenarios timed out at a load average of 200 to 400 on 32 cores. Median uploads took up to 3 s, the clients'
+timeout, before any fault. Their histories have no wrong answer. The only violations are three evaluations of an audit that exceeded
+15 s while the median took 9 s. With priority over other processes, all 25 scenarios of `4df3fd4` passed in 127 s.
+
+We suspected packs on demand, the detection of slow nodes and takeover. So six clusters ran
+`promises_hold_while_processes_are_killed_and_paused` concurrently on one shared core, and after 167 s on four. All six recovered and passed.
+
+| release build | first 20 jobs (s) | finished jobs | CPU time with the clients (s) |
+| --- | --- | --- | --- |
+| `952d223`, before these changes | 151, 146, 142 | 147, 164, 175 | 55, 58, 56 |
+| with them | 158, 144, 154 | 176, 152, 180 | 63, 60, 63 |
+
+The slowdown is therefore older than these changes. Under overload, healthy nodes report a slow CPU, and the CPU probe took about 6% of
+the nodes' CPU time in one profile of all scenarios. Neither was changed.
