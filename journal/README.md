@@ -1,7 +1,7 @@
 # The journal
 
 Each entry records one decision: the problem, the options with their numbers, what failed, and why one was chosen. Entries
-describe the code and the measurements of their time. [The manual](../docs/README.md) describes the present.
+describe the code and the measurements of their time. Many end with the resulting design in more detail than the manual has. [The manual](../docs/README.md) describes the present.
 
 Start with [the main design decisions](design.md). [Assumptions](assumptions.md) lists what the code expects of its libraries.
 
@@ -20,6 +20,7 @@ Start with [the main design decisions](design.md). [Assumptions](assumptions.md)
 - [Large inputs and compilation](data-path.md), [reusing instances](instance-reuse.md) and [the resident heap](resident-heap.md).
 - [Continuations](continuations.md): moving an awaiting step to its data.
 - [Isolating tenants on a node](tenant-isolation.md), and [their shares of the cluster's limits](tenant-shares.md).
+- [Weights and priorities](weights.md), and [overload](overload.md).
 
 ## Scheduling
 
@@ -31,12 +32,18 @@ Start with [the main design decisions](design.md). [Assumptions](assumptions.md)
 - [Taking over a running job](takeover.md): replayed reports, replaced owners, and probes.
 - [Partitions of a run](partitions.md): imports, messages between owners, and seals.
 - [Partitions on machines](partitions-on-machines.md): three runs on 240 machines, and what their tails wait for.
+- [The tail of the nightly graph](tail.md): gatherers, balanced holders, and which handovers help.
+- [A thousand machines](thousand-machines.md): what the engine does at that size.
 - [A worker's messages](worker-messages.md): subscriptions, homes of shards, and values across partitions.
 - [Typed aborts](typed-aborts.md): reasons instead of messages.
 - [Slow nodes](slow-nodes.md): copies, hedged reads and outliers.
+- [Nights under churn](endurance.md): 30 minutes of failures and slow nodes together.
 - [Small caches and faults](small-caches-and-faults.md): what each adds to a job, measured.
+- [A step's CPU time](step-cost.md), and the packets of the slowest machine.
 - [The overhead of a step](step-overhead.md), and of [a small job](small-jobs.md).
 - [Parsing graph files](graph-file-parsing.md) and [placing uploads](upload-placement.md).
+- [The serial start and end of a job](serial-start.md): the root's cost for each step, and the rounds of a one-step job.
+- [The serial hops of a small job](serial-hops.md): a condition on `Finish` instead of a read barrier.
 - [The next night](next-night.md), and the start of a large job.
 
 ## Durability
@@ -45,7 +52,8 @@ Start with [the main design decisions](design.md). [Assumptions](assumptions.md)
 - [Restoring and moving data directories](explicit-restore.md).
 - [The store's files](storage.md), [handing off replicas](replica-handoff.md), [repair under load](repair-under-load.md) and
   [confirming repairs](confirming-repairs.md).
-- [Stripes for large uploads](stripes.md).
+- [Continuous backup to a bucket](continuous-backup.md).
+- [Stripes for large uploads](stripes.md), [imports and the cost of an upload](imports.md), and [the targets for large inputs](large-inputs.md).
 - [Packs](packs.md), [packing on demand](packs-on-demand.md), [large packs and partial restoration](large-packs.md), and [finishing a job after the loss of a minority](minority-loss.md).
 - [Frozen checkpoints, members' duties and scale options](frozen-formats.md).
 - [Knowing when a node may stop](maintenance.md).
@@ -53,7 +61,11 @@ Start with [the main design decisions](design.md). [Assumptions](assumptions.md)
 
 ## Retention, bills and audits
 
+- [Shares](shares.md): how another tenant reads one job, and borrows its inputs.
+- [Comparing outputs](comparing-outputs.md): why the node compares tiles.
+- [Refs](refs.md): names with versions, as a third kind of root.
 - [Roots, pins and tombstones](retention.md), which replaced [the first deletion](deletion.md), and [the sweep](sweep.md).
+- [Costs that grow with the retained history](retained-history.md): bases of jobs, and what a restart still scans.
 - [The samples of nested thunks](nested-thunk-samples.md).
 - [Final removals](final-removals.md): fencing tokens, and telling uploads from results after a loss.
 - [Charging each tenant once](billing.md), [refunds](refunds.md), [the waivers that replaced them](waivers.md), and
@@ -61,10 +73,13 @@ Start with [the main design decisions](design.md). [Assumptions](assumptions.md)
 - [Receipts and bundles](auditing.md), [running a returned step again](reruns.md), [doubted results](doubted-results.md) and
   [the cost of reviews](review-cost.md).
 - [The dashboard and timelines](job-views.md).
+- [Estimates of prices](price-estimates.md).
+- [Monthly limits, and the export of usage](monthly-limits.md).
 
 ## Arrays and buckets
 
 - [The kernels](array-kernels.md), [their correctness](array-correctness.md) and [operations along an axis](array-lines.md).
+- [Grouped reductions](grouped-reductions.md), and [whole analyses](whole-analyses.md): packages, archives and what still fails.
 - [One commit routine for local outputs](local-commits.md).
 - [Users' functions](user-functions.md), [buckets](buckets.md), [writes to them](bucket-writes.md) and [series of many files](many-files.md).
 
@@ -72,12 +87,15 @@ Start with [the main design decisions](design.md). [Assumptions](assumptions.md)
 
 - [The simulation](simulation.md), and [its checks of scheduling](scheduling-checks.md).
 - [Checks that had been loosened](loosened-checks.md): what each requires now, and why the remaining exceptions hide no promise.
+- [Checks that changed since `c489607`](changed-checks.md): each with its reason, and upgrades on real processes.
+- [The reproduction scripts and the broken builds](final-check.md), with every failure and its cause.
 - [Seeds that failed on earlier commits](failing-seeds.md), and their causes.
 - [The history check](history-check.md), and [checks of retention, operations and bills](retention-checks.md).
 
 ## Measurements
 
 - [The benchmark's design](benchmark.md).
+- [The final measurements on one machine](final-measurements.md): every run of 567965ae, against earlier releases, Ray and Dask.
 - [Speed on one machine](performance.md) and [inputs of real size](real-size.md).
 - [Earlier figures](earlier-figures.md) for whole jobs, transfers and commands.
 - [Large clusters](large-clusters.md), [the nightly graph's makespan](nightly-makespan.md) and [scaling with the first scheduler](earlier-scaling.md).

@@ -70,3 +70,23 @@ Comparing only the end of a chain would let a last-digit difference flip a later
 link is compared with xarray's result for the computed previous link. After the scripts' faults were
 fixed, it found that booleans could not be padded, shifted or masked, and that squaring and rounding
 booleans gave the wrong dtype. Its first oracle for quantiles was itself wrong between two opposite infinities.
+
+## The resulting design in detail
+
+### Lazy operations
+
+An operation along an axis needs no `.chunk(time=-1)`. An operation may change `.chunks`, but `map_blocks` gets the blocks that `.chunk` set. The cost of a rolling sum, mean, count, minimum or maximum along one
+dimension does not depend on the window, but that of other rolling statistics does. `idxmin` and `idxmax` compute at once if their labels are not numbers.
+
+`"auto"` keeps the blocks of an axis, unless a block would exceed 128 MiB. As with Dask, `svd` gives the reduced decomposition.
+`bincount`, and a histogram without edges or a range, compute the range of the values at once.
+
+Anything else raises `UnsupportedOperationError`, including a conversion to Dask and `numpy.asarray(array)`. Importing
+`hashfold` wraps the xarray functions that would hand a lazy array to Dask, flox, numbagg, bottleneck or opt_einsum. Other
+arrays are unaffected.
+
+An assignment to the `.values` of a lazy array changes that variable, which stays lazy. As with NumPy, values that you hold stay shared
+with the variable after an item assignment or `.load()`. An operator such as `tas += 1` gives the variable a new array, and leaves them as they were.
+`.to_numpy()` returns an independent copy.
+As with Dask, a change to a selection or a transposition, such as `tas.sel(...)[...] = 0`, does not change `tas`; use `tas.loc[...] = 0`.
+The masked elements of a `numpy.ma` operand are missing values.

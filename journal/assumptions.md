@@ -36,7 +36,8 @@ and gateway for leaks between tenants and for unbounded memory. Every fix has a 
   candidacy for one, so only our own commit messages need `withdraw_outdated_candidacy`. A node that ends
   a transition early keeps the new quorum if that entry is then truncated; it still intersects every
   quorum that can form. This argument, and that for copied entries, was read but not model-checked.
-- **Wasmtime 48.** Reservation plus guard covers 4 GiB, as elided bounds checks need. Our `may_move` is
+- **Wasmtime 48.** It classes shared memory as tier 2, without security advisories or backports. The runtime's control memory is shared, and guests cannot use it.
+  Reservation plus guard covers 4 GiB, as elided bounds checks need. Our `may_move` is
   Wasmtime's rule for reloading the base. A reused region is zeroed, and a failed system call retires it.
   The guest is validated before the control memory exists. Only checksummed artifacts are deserialized.
   Only the specification's traps are memoized. A serialized module records only the major version, but

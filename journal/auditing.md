@@ -42,3 +42,28 @@ directory of 20,000 files:
 | `sources` of the root | 0.14 s |
 | `export --ancestry` (8.6 MB) | 1.5 s |
 | `replay` (26,670 executions) | 1.1 s |
+
+## The resulting design in detail
+
+### Auditing
+
+The operator adds `--tenant NAME` for another tenant. An unknown NAME creates an empty tenant, whose
+auditor finds nothing.
+
+These commands take any step that an unreleased job of the tenant described, whether or not it was an output. A thunk that a
+procedure created at run time is covered through the step that created it. A step that has a result runs again
+[without limits](../docs/sandbox.md#limits), and a result whose bytes were evicted is recomputed.
+
+`eval`, `verify`, `receipt` and `export` run jobs of their own, which publish the results that they show. Those jobs are free,
+unless the step or an ancestor was never [paid for](../docs/billing.md#price).
+
+### Bundles
+
+A false receipt may claim a result for a step that never finishes. So each execution gets at most 3.2 x 10^13 fuel, which can take hours,
+and a step and its ancestors may evaluate 4 million thunks. `--unlimited` removes both limits. A replay that reaches one does not refute
+the receipt. The receipt's own `limits` do not bound a replay: one from an earlier release states too little fuel if its job took the
+result from a job with higher limits.
+
+### Receipts
+
+| `limits` | the largest limits of the step and its ancestors in one of its jobs, with at least the `fuel` that their recorded executions require, apart from deeply nested thunks. `replay` starts with them, and raises them [within bounds](../docs/auditing.md#bundles). |

@@ -51,3 +51,67 @@ Single runs of e766293 on the same loaded machine, from a development build of t
 | `pipeline --scale 0.05 --nodes 5 --pause 1` | 1.60, against 0.97 without faults | 17,193/10,018 |
 
 `--hosts` has run only with all hosts on one machine.
+
+## The resulting design in detail
+
+### Runs
+
+A *first run* is the first job of a fresh cluster. Its inputs are uploaded and its modules compiled, but no result is cached.
+Compare the upload times too, since a build may move work there.
+
+| printed name | run |
+| --- | --- |
+| `cold` | A first run. |
+| `with faults` | A first run in which `--kill N` or `--pause N` stops nodes halfway, starting with the coordinator and the leader. |
+| `unchanged`, `next night` | The same graph again, and `audit` with changed inputs. |
+| `warmed up` | With `--warm-up`, a run after an unrelated job, for comparisons with systems that are warmed up. |
+| `new salt` | A repeat on an existing cluster. It finds equal intermediates, so it is faster than a first run. |
+
+The *makespan* is the lifetime of the `hashfold run` process. The table also shows the nodes' CPU time for each step, the share
+of busy slots, the bytes moved between nodes, and the number of executions. `--json` prints the same as JSON Lines.
+
+#### The roofline
+
+The *roofline* is the largest of four lower bounds on the makespan. A step's time in them is that of its kernel, as native code or
+WebAssembly, whichever is faster, plus hashing its result. Use a release build, since slow native code raises the roofline.
+
+- **CPU**: all steps' times, and hashing each input once, divided by the slots or cores.
+- **Critical path**: the longest chain of steps, with one network latency for each edge.
+- **Disk**: reading each input once, on all nodes, at `--disk-bandwidth`.
+- **Link**: gathering the inputs of the widest step at `--link-bandwidth`.
+
+### Existing clusters
+
+`--endpoint` or `--cluster` selects an existing cluster, and `--nodes`, `--slots` and `--latency-us` then describe it for the
+roofline. Many hosts can share the upload, with the same workload options:
+
+```sh
+workload="audit --data-size 300GB --endpoint $ENDPOINTS"
+
+# On the driver. It authenticates nobody, and returns once every shard has reported.
+hashfold-bench collect --listen 10.0.0.1:7700 --shard-count 1000 --manifests manifests
+
+# On host I of 1,000.
+hashfold-bench $workload --shard $I/1000 --collector 10.0.0.1:7700 --batch-size 256MiB
+
+# On the driver, as often as needed.
+hashfold-bench $workload --manifests manifests --nodes 1000 --slots 1 --disk-bandwidth 216MB --salt first
+```
+
+`bench/sample_metrics.py --endpoint $ENDPOINTS -- COMMAND` prints each node's transfers and busy slots during a command.
+
+#### The nightly graph, scripted
+
+`bench/nightly/main.py` runs a graph of 200 steps and 300 MB for each node. It needs Python 3.11, synchronized clocks, and a tool
+such as `pdsh` that runs a command on all hosts. Configure it once, and copy `bundle` to every host:
+
+```sh
+mkdir bundle && cp -r bench/nightly target/release/{hashfold,hashfold-bench} bundle
+nightly="python3 bundle/nightly/main.py --binaries bundle --configuration bundle/configuration"
+$nightly configure --hosts host{1..1000} --driver host0
+```
+
+Then run `$nightly --state DIR --output DIR --host NAME PHASE` on all hosts and the driver, for each of these phases in order:
+`start`, `upload heavy`, `upload light`, `idle`, `run light`, `run heavy`, `latency`, `failover`, `minority`, `events` and `destroy`.
+`failover` kills the coordinator and the leader, and `minority` packs the inputs and then stops the largest minority for good. The driver prints the
+results, and appends them to `results.jsonl`.

@@ -51,3 +51,41 @@ None of the rejected options was built, so their costs are computed, not measure
   recent graphs are searched, and the key is charged unless one has it. That finds computation hashes only, so a resolved
   key or a run-time thunk is charged twice until [its refund](refunds.md).
 - A step with demands has two claims. Each usually shares a write with its record ([step-overhead.md](step-overhead.md)).
+
+## The resulting design in detail
+
+### Terms
+
+- A key's *cost* is its execution's fuel and bytes, with the keys that it awaited or tail-called. It is in the step record, and is the
+  same for every tenant.
+- A *claim*, also in the step record, says that a tenant intends to pay for the key.
+- A *statement* is a group of up to 8,192 claims of one job. It is *open* until the control log makes it *settled* or *void*, which is
+  final. Grouping keeps the number of log entries small.
+- A *conflicting claim* is one on a key of the job, under another open statement of the same tenant.
+- A *marker* is a claim that pays for nothing. It says that the tenant has executed the key.
+
+A tenant has paid for a key if the key's record has a claim of that tenant whose statement is settled.
+
+### From an execution to a bill
+
+1. The coordinator lists each key whose answer the job has obtained, by an execution or a memo hit, with its cost. It waits for the
+   reports of the step's inputs, so a job pays only for executions that its sampled checks can cover.
+2. Each of these keys is claimed, usually in the same write that records its outcome. The reply shows the key's other claims. A key
+   that is already paid leaves the bill.
+3. One `Settle` command settles the job's statements, voids those of the conflicting claims, and records the *payment*. The log
+   rejects it if one of those was settled first. The coordinator then claims those keys again, and finds the contested ones paid.
+4. The job publishes its outputs and finishes. Its price is the sum of its payments.
+
+Two claims of one key reach the same three holders, so at least one of two concurrent jobs sees the other, and only the first to end
+pays. After a change of holders, the writer also searches the substitutes and the earlier holders. If the members change while a
+job runs, it repeats the claims whose holders have changed before it settles.
+
+No step waits for any of this. If a coordinator fails, its successor adopts the workers' claims, and claims the other finished
+steps again. Under a budget, the coordinator reads each key before it claims it, because a claim cannot be withdrawn.
+It also makes an output durable, and so readable, only once that output fits in the budget.
+A [partitioned](../docs/scheduling.md#partitions) job settles, and makes its outputs durable, only if all of it fits. Otherwise one coordinator
+resumes it from its records, and charges the steps that do fit.
+If a payment of an earlier run commits late and leaves too little for the current run's claims, the job starts again.
+
+A worker may claim a key and fail before it reports. If that execution can have read a wrong value from another unreported one, the
+coordinator leaves its statement open, and claims the reported keys again.

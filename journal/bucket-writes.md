@@ -94,3 +94,56 @@ against a release build, so only large differences would show. They had no lease
 | Repetition of a finished export | | 2.0, 2.7, 4.1 |
 | Icechunk write and commit | | 2.3, 3.2, 2.8 |
 | Maximum of that repository's array | | 4.6, 5.3, 5.8 |
+
+## The resulting design in detail
+
+### Single files
+
+A command reads the object's version before it starts to write. A node checks that version before each attempt, and sends it as `If-Match` or `If-None-Match`. So a
+delayed request does not replace what a later command wrote, and of two concurrent commands, one may fail with a conflict.
+
+If the server ignores conditions, the node writes a temporary object `.hashfold-pending-*` beside the key, and has the server copy it. Each write first deletes the key's other temporary
+objects and aborts their multipart uploads, so their delayed requests fail. That needs credentials that can list, read, write and delete there.
+
+### Abandoned writes
+
+A node that has lost its client stops writing, because each write holds a *lease*. After a node has failed to answer, the command returns only once that lease
+has expired, which takes up to 17 s. After a client is killed, the next write from its machine to that bucket waits until 18 s have passed.
+
+No lease stops a request that a proxy or the server delays for longer. Such a request can still take effect if its key is back in the state that it expects, as after the deletion of
+an export, or if the credentials cannot read the key. Prefer a new prefix to that of an export that failed.
+
+### Exports
+
+An export *claims* its prefix with two small objects under `.hashfold-export/`, which name a digest of the tree. It then writes the
+data, and Zarr's metadata last, from the arrays up to the root. So a store does not open until it is whole, and never changes afterwards.
+
+| the prefix holds | result |
+| --- | --- |
+| Nothing | The tree is written. Of concurrent exports of different trees, at most one succeeds. |
+| The same export, finished or not | The existing objects are compared, and the others are written. So repeat a command that failed or was killed. |
+| Anything else, or it is inside another export | The write is refused, and no object changes. Python raises `ExistingStoreError`. Use a new prefix, or delete all objects under this one. |
+
+The credentials must allow listing and reading the prefix. A server need not enforce conditional writes, but without them two concurrent exports may both be refused.
+
+`to_zarr` makes an export with any `mode`, and on any remote file system of fsspec or obstore. It refuses `append_dim`, `region` and `mode="r+"`. Write
+several groups as one `DataTree`. Variables in memory and Dask variables are first encoded in the client's temporary directory, which needs space for them.
+A dataset with no lazy or computed Hashfold array is written by xarray alone, without these guarantees.
+
+`put` and `store_dataset` omit the claim, so an exported tree keeps its hash. Zarr warns about that directory when it lists a group without consolidated metadata.
+
+### Icechunk
+
+Every mode of `to_zarr` works, and so does `icechunk.xarray.to_icechunk`. No reader sees a change before the commit, and a reader that has opened a
+version keeps it. If another writer has committed first, `commit` raises Icechunk's `ConflictError` and publishes nothing. A call that fails returns its session to the state
+before the call, so while it runs, other threads may change that session only by writing Hashfold's arrays.
+
+With `s3_storage`, the nodes write the chunks, with the session's credentials. They are ordinary chunks, so a reader needs only Icechunk:
+`xarray.open_zarr(repository.readonly_session("main").store)`. The first write to such a bucket checks that its server enforces `If-Match`, and is refused otherwise,
+as by `rclone serve s3`. With other storage, the chunks pass through the client.
+
+`open_dataset(session.store)` opens the session's present version. The chunks that a job reads from it pass through the client.
+
+The `s3://` URL of an existing repository stands for its branch `main`, in `open_dataset` and in `to_zarr`. Each such `to_zarr` is one commit, and raises `ConcurrentWriteError` if another
+came first. Writers of regions try again instead. Use one session for both calls if what you write depends on what you read. A template with `compute=False` also needs a session.
+Name a group with `group`; a URL below the repository's is refused.

@@ -64,3 +64,27 @@ three would narrow it, but fail writes whenever those are full. This was a known
 
 Every node still scans its object records for missing objects after each change. The last step of a removal still asks every live
 voter, because each surveys a share of the packs, but it no longer needs them to be idle.
+
+## The resulting design in detail
+
+### Confirmed repairs
+
+The control log opens a *change* whenever a member joins or leaves, or its liveness, role, disk or failure domain changes. A lost disk is
+a change of its own. Each change stays open in the ranges of the ring in which its repair is not *confirmed*. No restart or timeout
+affects that. A member is *stable* in a range in which none of its changes is open.
+
+1. Each node near the changed member on the ring stores its records and objects in their common ranges on the current holders. As a
+   write does, it then checks after a read barrier that the records' nodes still count.
+2. The leader asks those nodes which ranges they have finished, and asks none again that has finished all.
+3. It confirms a range once the candidates that have not finished, or have lost records, cannot be all replicas of one record. That is the
+   rule of a search. It also waits for the nodes whose repair is advancing, but not for one that is silent, has restarted or has failed.
+
+A node's report stays valid whatever happens to other members, so no quiet period is needed. A change usually costs one log entry.
+Everything else follows from the open changes:
+
+- A write uses only the first nine live nodes in its order. So the candidates are all members up to the ninth stable holder.
+- A stable member that is down is no candidate. Once it is stable everywhere, it may be removed.
+- A replaced disk, and a member that left without a handoff, count as having lost records where their loss is open.
+- A segment is reported as lost if the losses of three disks that may have been its holders are open in it at once.
+- A search counts a failure domain only where another has a stable holder, so not for records from before the domains were set.
+  The end of an exemption, and an upgrade from a release without that rule, are open changes too.

@@ -57,3 +57,14 @@ kept its outcome, and later jobs used it.
 There was also a race: a parent recorded after the search, but before its node knew the fault. The
 search is now repeated after the fault has propagated, until it finds nothing new. [A test](bugs/kb71-new-parent-misses-fault.md)
 covers that race. The cost is that a fault's size in the control state has no bound but its dependents.
+
+## The resulting design in detail
+
+### Thunks created at run time
+
+A tail call whose inputs are local runs at once in the same slot. Awaited thunks form a nested run, which the awaiting worker
+coordinates with the same planner. The awaiting step gives up its slot. Its instance is kept for a short time if a thread is spare,
+and is otherwise replayed from its start once the values exist.
+
+A step that reads large awaited values on another node is replayed there, if that is cheaper than transferring them. Its result and
+price do not change.

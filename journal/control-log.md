@@ -164,3 +164,85 @@ Each safeguard was removed in turn. The seed is the first of the random-fault te
 
 The model check of publications and faults has 30,904 states: 2 replicas, 3 entries, crashes with
 any prefix of the table. It finds a counterexample for each of three deliberate defects.
+
+## The resulting design in detail
+
+### Commands
+
+Any node can propose a command. It forwards the command to the leader, repeats it after an election or a timeout, and returns
+once it has applied the command itself. A command can therefore be applied twice, so each one is idempotent. While many
+small jobs run, nodes briefly hold their proposals, so that those share messages and syncs.
+
+The first `Publish` of a computation hash is final. An equal one only adds its tenant, and a different one is applied as a
+determinism fault.
+
+Entries have format version 6. The version covers an entry's effect as well as its encoding, and a node also replays versions 2 to 5.
+
+### Lookups
+
+A lookup of a published result normally needs no message.
+
+- A node answers a **hit** if it holds a *lease*, which means that it has applied everything that was committed more than 8 s
+  ago. Heartbeats renew leases, and a lease outlasts an election. Clock rates must differ by less than 10%.
+  A system suspend ends the lease.
+- A node answers a **miss** only after a *read barrier*: it learns from the leader or a majority how far the log extends, and
+  catches up. One barrier serves all waiting requests. Above 64 voters it needs the leader, so misses pause during an election.
+  Above 24 members, the barriers at the end of a slow upload wait for the next lease instead, so that bulk uploads do not load the leader.
+  Above 24 members, the leader confirms its leadership with the five eighths of the voters that answered its last heartbeat first. While more
+  than eight nodes ask, it does so three times in a heartbeat interval, and otherwise up to 16 times.
+- A **determinism fault** is reported once every member has applied it or every older lease has expired, so that no node
+  returns the result afterwards.
+
+### Failure detection and elections
+
+A refused connection shortens these timeouts, so a killed process costs less than a paused one. A node whose disk hangs is marked
+down too. A leader that no majority answers marks nobody down.
+
+Above 24 members, the leader broadcasts through one relay for each group of about sqrt(N) nodes. Voters campaign in a fixed
+order, because with a bare majority the winner needs every vote. Each node stays connected to the *hubs*, which are the leader
+and the first eight voters in that order, so that a candidate need not open thousands of connections. Losing all nine hubs makes
+an election several times slower.
+
+### Forming and joining a cluster
+
+A node with an empty disk applies to its seeds, and to any member that contacts it. The first seed founds a cluster only if it
+has a [founding permit](../docs/operations.md#real-machines) and a majority of the seeds has applied. Each cluster has a random ID, and
+nodes with different IDs refuse each other.
+
+A new member starts as a learner, which copies the table and follows the log. The leader changes the voters by joint consensus,
+once a majority of the new voters is up and every accepted job survives any minority of them. A removed node stays out until
+its data directory is emptied.
+
+A node rewrites its log as a checkpoint after each 16 MiB of entries. A follower that lags further copies the changed parts of the
+table from its peers.
+
+### Moves
+
+A data directory records its address, and acts as a member only there. At another address it has no vote, and only asks its seeds to
+move the member. They refuse if the member still runs, or if any live node knows a later state of the directory. Otherwise they commit the
+address with the next *fencing token*, which handshakes and messages carry, and peers refuse every lower one.
+
+So a copy affects its cluster only if it is current, its original is stopped, and its seeds name that cluster. That is a move.
+
+### Restores
+
+[`cluster restore`](../docs/backups.md#restoring-copies) appends a mark to a copy's log. Marked nodes find each other through their seeds, and use no
+address from their logs. Once all members have answered, the node with the newest log applies it, and adds an entry with a random cluster ID.
+That entry makes the running nodes the voters, and gives a new incarnation to each member whose copy is missing or out of date.
+Jobs that it leaves exposed to a minority's loss delay removals, but not promotions.
+The other nodes copy the resulting state and table before they replace their own logs. Handshakes check the cluster ID.
+
+### Old copies
+
+An old copy has one consequence: a majority admits it as a new disk, at the member's own address. Until then its files stay as they are.
+
+A restarted node syncs once and sends its new count to all voters, or above 24 nodes to the two with adjacent indexes. So each copy of a
+rolling backup shows that earlier ones are old, and those that look current are no majority. A restore of such a backup of more than
+24 nodes counts every copy as old.
+
+An old copy goes unnoticed if every node that saw its newer state is unreachable, so its node may complete a majority that lacks
+committed entries. The two sides then have different logs. Each state therefore lists the terms of its entries, and the leader
+compares them with each follower's. A follower whose entries contradict the leader's takes the leader's state, and keeps its vote.
+
+That follower logs the error `the cluster has lost committed entries`, with their range. It also logs each lost job, fault, tenant, token
+and revocation that is still in its log's last 16 MiB. Submit those jobs again, and repeat the other commands.

@@ -68,3 +68,23 @@ The runtime has a new hash, so it is installed and compiled once more, and every
 
 `python/tests/numeric_cases.py`, through `test_function_has_the_value_of_64_bit_numpy` and `test_index_beyond_32_bits_fails`.
 Of the former's 149 cases, 43 failed or gave a wrong value before.
+
+## The resulting design in detail
+
+### Integers and floating-point errors
+
+NumPy's default integer is `int64`, in your code and in the libraries, and `int32` wraps as it does on your machine.
+Indexes and counts, such as those of `argsort` or `find_peaks`, are `int64` when a call returns them to your code.
+
+The runtime itself is a 32-bit platform, so inside the libraries the index type `intp` and C's `long` have 32 bits:
+
+- An integer or a float that does not fit there ends the step with `an index exceeds the runtime's 32-bit intp`. This cannot be caught.
+  The cast of NaN or of a float beyond `int64` has an undefined value, as on your machine.
+- The functions of `np.random`, such as `randint`, refuse bounds and samples beyond 32 bits, and `zipf` omits them. Use `default_rng`.
+- A rarely used library function whose compiled code equates `int` and `intp` may raise `Buffer dtype mismatch`.
+- The libraries' products and sums of indexes have 64 bits, except inside their compiled loops.
+- An index array that you read from an attribute or a dictionary still has 32 bits. Call `astype(int)` before you store larger values in it.
+- A library's own `int32` result, such as that of `ndimage.label`, has the index type, and so reaches your code as `int64`.
+
+The runtime has no floating-point status flags. If `np.errstate`, `np.seterr` or a warnings filter asks for floating-point errors,
+then operators, NumPy's ufuncs, sums and `astype` report them as NumPy does. Other compiled code, such as `linalg.det`, does not.

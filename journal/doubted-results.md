@@ -78,3 +78,59 @@ sample, which at 1% is nearly every small one, writes nothing more.
 The same scenario now gives the second job no wrong result of 3,000. On data that the earlier release wrote
 with one suspect and 272 wrong outputs of 1,500, the first lookup after the upgrade took 1.4 s on a shared
 machine, and none of them was `ok`.
+
+## The resulting design in detail
+
+### Checks
+
+No part of a step is checked on the node that executed it. If no other node can execute, a job waits for one to return, and `verify`
+fails after 20 s. Both fail at once if no other member has slots. If the record that names the executor is unreachable, two nodes
+check the step. A check also fails after a minute, and says why, if only the step's executor has the memory for it.
+
+A cluster of one node, which is for development, has no other node. It repeats its own executions, which cannot confirm that the
+machine computes correctly, and says so: the command line and the Python package warn, and the HTTP response has the header
+`Hashfold-Check: same-node`.
+
+A check that reaches [its timeout](../docs/sandbox.md#the-timeout) with more than twice the recorded fuel is a determinism fault too. So is one
+whose tail calls differ from the recorded ones and then reach the limit on thunks.
+
+A run-time thunk is sampled by the node that awaited it, at any depth. If that node stops before the job's sample has ended, the steps
+and thunks that may have led there are all checked, and their thunks are sampled again. That is repeated up to three times for one job.
+
+### Suspects
+
+After a fault, a third node executes the step. Its result does not lift the fault, but it identifies the faulty node: the one
+that the other two contradict becomes *suspect*. If the error was in compiled code, the node that compiled it becomes suspect
+instead. Fewer than half of the nodes can be suspect at once. A member that reuses a removed node's index
+may be another machine, and a step that awaited thunks may have received a wrong value. In these cases the node becomes suspect only if it
+repeats the error, or errs again after its results were doubted. A member with a new disk counts as the same machine.
+
+A suspect executes nothing, even with a new disk, until it is removed and joins again. An outcome that only a suspect or its
+compiled code produced is no longer a memo hit, and neither is anything derived from it. Running jobs continue from the
+records that still count.
+
+If no member can be proven faulty, for example because the compiling node is down, or if there are too many suspects, no node becomes
+suspect. The earlier outcomes and the shared code of the executor and the compiler are then doubted in the same way. Both still
+execute. One that was down is tested if it returns within an hour.
+
+Only the step's record names its executor. While all of its holders are down, the search for the faulty node waits for them, also across
+restarts.
+
+### Reviews
+
+A fault or a new suspect casts doubt on every earlier publication. The cluster therefore *reviews* every job: it executes again,
+free of charge, whatever the job's results owe to a suspect. It faults the results that differ or depend on a faulted step, and
+*confirms* the others. If the records that lead from a fault to its dependants are unreachable or number over 3,000, the review
+also executes again every step that used run-time thunks, and a running job does so before it finishes.
+
+Reviews run in slots that no job needs, newest job first. A review that has not finished after 30 minutes continues like a job.
+A request for a doubted result does not wait for that: `wait` has its job reviewed at once, and a lookup only its own results. A lookup
+waits for up to 10 s, and is then `unavailable` and safe to retry.
+
+A review executes the suspect's steps, and recomputes their evicted inputs. The caches [keep small values](storage.md#caches) that
+spare many steps. With 20 nodes, evicted intermediates and a suspect that ran 5% of 24,120 steps, that took 1.4 to 1.7 executions for
+each of the suspect's ([method](review-cost.md)). Long chains can take far more.
+
+A result that no review has confirmed has the status `unconfirmed`, with exit status 3. If the review needs nodes that are
+down or runs long steps, the status ends when the review does. If the result's jobs are all released, or their inputs are
+lost, run the graph again to confirm or fault it.

@@ -323,7 +323,7 @@ not measured again.
 32 virtual machines, each with one AMD EPYC core, one slot and 4 GiB. Traffic passes through software
 tunnels on the same core, and processors differ by up to a factor of 2. Inputs were uploaded from every
 node, and cached blobs were deleted before each cold run ([how](../docs/benchmark.md)).
-[scaling.md](../docs/scaling.md) has smaller inputs on up to 1,000 machines, and
+[Earlier scaling](earlier-scaling.md) has smaller inputs on up to 1,000 machines, and
 [the journal](real-size.md) has the profiles and earlier figures.
 
 | floor | measured |
@@ -395,3 +395,273 @@ Prefetching gains only about 7%: a step that waits lends its slot to one with lo
 core cannot transfer and execute at once. A third run without trees was interrupted after 87 s. Random
 placement and the capped cases ran on other machines of the same kind, on which the audit took 15 to
 23 s with earlier rules for placement.
+
+## Figures that the manual used to list
+
+### Costs of stripes
+
+`bench/storage_layouts.py upload` and `audit --nodes 20 --total-mb 3000` measured these medians of three runs, for blobs of 64 MB. All nodes shared 32 cores
+and one disk. [The journal](stripes.md) has every run, and other sizes.
+
+| | replicas | stripes |
+| --- | --- | --- |
+| Bytes sent between nodes, and durable bytes, for an uploaded byte | 2, 3 | 1.25, 1.33 |
+| CPU time of 16 nodes for an uploaded GB | 12.1 s | 8.7 s |
+| The audit graph after its upload | 0.43 s | 0.40 s |
+| The same again, with one node down | 0.36 s | 0.60 s |
+
+On 128 machines, stripes also sent 1.25 bytes and kept 1.33. Striping from 3 MiB made the nightly graph over inputs of 4 to 32 MB take 8.2 s instead
+of 4.9 s there, because the planner had one local copy instead of three ([details](imports.md)).
+
+With empty caches, a job reads its striped inputs over the network, whereas it reads most replicas from local disks.
+
+### Results of the simulation
+
+Of the 100,000 seeds from 44,000,000, three failed on commit 2ca6597, and each passes with
+[a later fix](bugs/stale-node-skips-recovery.md). No checker reported a wrong result.
+[The journal](failing-seeds.md) has the causes of the seeds that failed on earlier commits.
+
+Before commit 437c4ec, 336 seeds passed with 72 nodes, and one each with 1,000 and 3,000. The last takes 17 minutes and 20 GB.
+
+CI requires every checker and statement to hold on its seeds. Of the first 5,500 scheduling seeds on commit cd632b0,
+[`Recomputation` fails in two](open-bugs/kb55-step-executes-three-times.md), and `SingleArrival` and `IdleSlots` in one each. The other statements never fail.
+[The journal](simulation.md) lists the campaigns of many seeds and what they found.
+
+### The history check on real machines
+
+The current results are from release builds of commit `b7dea1a` on 12 two-core virtual machines, with `--clients 10 --audit-timeout 120`.
+The last run, and the end of the one before it, also had a later one-line fix of the worker's queue. Each machine ran a node of two clusters:
+a new one with caches of 16 MiB and 8 MiB, and one that `e766293` had filled. The counts are their sums. An *indefinite* attempt ended
+in a timeout, a connection error or a retryable refusal.
+
+| faults under load | attempts | indefinite | violations |
+| --- | --- | --- | --- |
+| Power loss of one node and of all; a partition of 5 and 7; one-way, silent and lossy links; two paused nodes | 67,373 | 7,934 | 0 |
+| Two full disks; clocks that jump by 30 days; two disks restored from old copies | 54,647 | 1,465 | 0 |
+| Two seeds emptied and cut off; then every disk replaced by the runbook | 117,471 | 2,618 | 0 |
+| Five of 12 nodes, including all seeds, emptied and cut off, with `--audit accepted-jobs` | 41,290 | 9,569 | 0 |
+
+The upgraded cluster returned its earlier results, uploads and bills unchanged, and verified and exported its earlier steps at no charge.
+[The journal](history-check.md) has the details, what these runs leave out, and the earlier runs.
+
+### Whole jobs on one machine
+
+Every run checks its results, and has
+sandboxing, verification and replication on. Unless stated, it is a *first run*: the first job of a fresh cluster, after the upload.
+The *roofline* is the hardware's lower bound on its time, which [the benchmark](../docs/benchmark.md#the-roofline) defines.
+
+*Old* is the release e766293, and *now* is commit b7dea1a. Builds alternate, and a list of numbers shows every run. Other figures are medians.
+
+Only three cases have been timed on a later commit, 2ca6597, which verifies and confirms more. On the large machine, `audit` then takes
+1.41 to 1.86 s, its next night 0.22 to 0.27 s, and a one-step job 5.3 to 6.8 ms ([method](cost-of-fixes.md)).
+
+| machine | hardware | cluster, unless stated |
+| --- | --- | --- |
+| large | An idle virtual machine with 32 AMD EPYC vCPUs, 125 GiB and Linux 6.18. | 8 nodes with 2 slots, on 16 vCPUs |
+| small | An idle virtual machine with 8 AMD EPYC vCPUs and 31 GiB. Its builds are slightly earlier, and equal runs differ by up to 20%. | 4 nodes with 2 slots |
+
+### How close is a first run to the roofline?
+
+The target is 2 rooflines for every graph. These ran on the large machine, with a seed that was not used in development:
+
+```sh
+taskset --cpu-list 0-15 hashfold-bench ARGUMENTS --seed 41 --hashfold BINARY
+```
+
+| workload | old, s | now, s | rooflines, old and now | CPU µs a step, old and now | upload s, old and now | 2 rooflines |
+| --- | --- | --- | --- | --- | --- | --- |
+| `pipeline` | 4.59, 2.41, 2.24 | 0.99, 0.95, 0.98 | 4.2, 1.65 | 905, 347 | 5.6, 5.6 | met |
+| `wide-reductions` | 1.50, 1.41, 1.26 | 0.82, 0.81, 0.80 | 2.9, 1.63 | 506, 278 | 5.8, 6.1 | met |
+| `stencil` | 2.23, 1.90, 1.89 | 0.98, 0.86, 0.81 | 9.3, 4.1 | 297, 268 | 5.5, 6.1 | missed |
+| `two-pass` | 1.26, 1.13, 1.16 | 1.00, 0.78, 0.80 | 2.5, 1.72 | 402, 266 | 5.8, 6.1 | met in two runs of three |
+| `shuffle` | 1.70, 1.57, 1.48 | 1.25, 1.18, 1.12 | 2.1, 1.54 | 568, 428 | 5.3, 5.6 | met |
+| `long-steps` | 1.99, 1.80, 1.69 | 1.65, 1.61, 1.63 | 1.42, 1.28 | 64,325, 53,800 | 5.3, 5.5 | met |
+| `audit --data-size 1GB` | 2.17, 1.94, 1.98 | 1.30, 1.34, 1.38 | 7.5, 5.1 | 120, 78 | 3.5, 4.0 | missed |
+| `statistics --input-size 16KiB` | 1.33, 1.19, 1.19 | 1.30, 0.89, 0.92 | 7.2, 5.3 | 72, 49 | 7.4, 8.6 | missed |
+
+The first six rows are `shapes --scale 0.2`: 2 GB and about 40,000 steps each, or 400 in `long-steps`. The last two have 200,000 steps.
+`statistics` also misses its target of 30 µs of CPU time a step.
+
+Part of the gain is work that moved into the upload. Nodes now compile modules there, and
+[touch memory in advance](resident-heap.md), so a node in `statistics` peaks at 750 MB instead of 530 MB.
+
+- Short steps are bound by the fixed cost of a step, for which the roofline allows nothing. [The journal](instance-reuse.md) divides it up.
+- A graph of 200,000 steps is also parsed and planned before most of it executes, which takes up to a third of such a run.
+- `stencil` waits for a message and a wake-up at each of its levels.
+
+### How does it compare with Ray and Dask?
+
+The systems ran in the same rounds on the same CPUs of the large machine, with Ray 2.61 and Dask 2027.1
+([how](../docs/benchmark.md#against-ray-and-dask)). The peers are warmed up, start with their inputs in memory, and do no sandboxing, hashing,
+memoization or replication. Hashfold's are first runs, and its data for `statistics` is in `/dev/shm`.
+
+| case | Hashfold, s | Ray, s | Dask, s | against Ray |
+| --- | --- | --- | --- | --- |
+| `statistics`: 200,000 steps over 9.8 GB, with the peers' tasks batched by hand | 1.34, 1.30, 1.27 | 2.05, 1.73, 1.57 | 4.05 | 1.33 times as fast; the target of 2 is missed |
+| `chain`: 500 steps | 0.032, 0.027, 0.028 | 1.10 | 2.75 | 39 times as fast |
+
+Ray runs one task for 256 inputs there. Hashfold runs, verifies and records a step for each, at 77 µs of CPU time a step. Without batching,
+Ray took 150 s and Dask 73 s in an [earlier comparison](earlier-figures.md#against-ray-and-dask).
+
+### How short may a step be?
+
+METG(50%) is the shortest time for each step at which a Task Bench pattern keeps half of the slots' throughput (Slaughter and others,
+"Task Bench", SC20). These ran on 6 nodes with 2 slots on the large machine, with 12 columns.
+
+| pattern, 1,000 levels | stencil | trivial | spread | tree | FFT | all-to-all |
+| --- | --- | --- | --- | --- | --- | --- |
+| METG(50%), ms | 1.03, 0.91, 0.89 | 0.27 | 1.19 | 1.26 | 1.65 | 1.80 |
+
+The stencil misses its target of 0.5 ms. At each level a value passes through another node's socket and threads before its reader starts.
+
+### How do real workflows run?
+
+These are traces from WfCommons (doi:10.5281/zenodo.12510982), scaled to a lower bound of 5 s, on 3 nodes with 2 slots on the small
+machine. Each figure is the time, with compilation, divided by that of an ideal list schedule. The target of 1.15 is met.
+
+| Montage | Epigenomics | 1000Genome | BWA | Seismology |
+| --- | --- | --- | --- | --- |
+| 1.05, 1.14, 1.07 | 1.07, 1.04, 1.09 | 1.05, 1.03, 1.02 | 1.06, 1.01, 1.05 | 1.03, 1.01, 1.04 |
+
+### What does the next night cost?
+
+The next night of `audit` changes 2% of its inputs. The graphs are `audit --data-size 1GB`, with 200,000 steps, and
+`audit --steps 2000000 --input-size 512B`. The small machine ran 8 nodes with one slot ([details](next-night.md)).
+
+| case | machine | old, s | now, s | target |
+| --- | --- | --- | --- | --- |
+| 200,000 steps, unchanged | large | 0.18, 0.17, 0.21 | 0.13, 0.08, 0.07 | |
+| 200,000 steps, the next night | large | 0.42, 0.39, 0.45 | 0.19, 0.19, 0.22 | 0.15: missed |
+| 200,000 steps, the next night | small | 0.85, 0.90, 0.83 | 0.34, 0.34, 0.34 | 0.15: missed |
+| 2,000,000 steps, the next night | small | 7.6, 7.4, 6.5 | 2.2, 2.5, 1.9 | |
+| The same, until the first assignment | small | 5.1, 5.0, 4.2 | 0.92, 1.12, 0.83 | 0.4: missed |
+| 2,000,000 steps, a first run until the first assignment | small | 4.9, 4.8, 4.2 | 0.26, 0.15, 0.11 | 0.3: met |
+
+On the small machine, the next night of 200,000 steps executes for 0.2 s, and its last step sums 2,000 maps on one node. With 2,000,000
+steps, the coordinator and the planner still build a state for each step. A first run starts early only with 1.5% of its steps:
+the plan of the whole graph still takes 4.6 s.
+
+### What about large inputs?
+
+These ran on the small machine. `audit` has inputs of 64 MB here (`--input-size 64MB --max-size-factor 1`), and reads each twice.
+
+| case | old | now | target |
+| --- | --- | --- | --- |
+| `audit --steps 200`: 3.1 GB in the page cache | 1.55, 1.16, 1.78 s: 3.1 rooflines | 0.82, 0.85, 0.89 s: 1.68 rooflines | 1.25: missed |
+| `audit --steps 280`: 4.4 GB on the disk, one node on 4 cores with a cache of 2.2 GB | 7.37, 7.56, 8.16 s: 4.4 rooflines | 3.55, 2.83 s: 2.4 and 1.9 rooflines | 1.25: missed |
+| The bytes that it reads from the disk | 4.4 GB | 4.4 GB | once: met |
+| 160 steps each read all of a 1.1 GB reference: bytes that a node reads from files | 26 to 36 GB | 0 to 1.4 GB | verified once: met |
+| The bytes that they move, when one node lacks the reference | 1.5 GB | 1.2 GB | once: met |
+| Their time in one run, as a first and as a second job | 14.1 s, 13.3 s | 15.2 s, 9.1 s | |
+
+- The rooflines are CPU bounds. The disk alone needs 2.2 s for the 4.4 GB. The page cache was emptied before those runs, but
+  the inputs did not exceed the machine's memory. That case was not measured.
+- An input is verified twice if the memory cache has no room for it between its readers.
+- The first job over the reference is bound by the first touch of new pages, which costs this machine about 3 s of CPU time for each GB.
+  It ran under a profiler.
+
+### What if intermediates exceed the caches?
+
+At 8 times the caches (`--cache-fraction 0.125`), the target is 1.25 times the time with ample caches. At 100 times, the job must
+finish, and all four did. The price never changed, and no step was repeated for lack of room. These ran on the small machine, the shapes with
+`--scale 0.1` ([details](small-caches-and-faults.md)).
+
+| workload | ample, s | 8 times, s | ratio | 100 times, s | old at 8 times |
+| --- | --- | --- | --- | --- | --- |
+| `audit --data-size 1GB` | 3.02, 2.97, 2.64 | 3.17, 2.97, 3.02 | 1.02: met | 7.91 | unfinished after 20 s |
+| `wide-reductions` | 0.84, 0.82, 0.84 | 0.92, 0.94, 0.95 | 1.12: met | 2.01 | |
+| `two-pass` | 0.79, 0.78, 0.80 | 1.02, 1.01, 0.96 | 1.29: missed | 1.52 | unfinished after 20 s |
+| `shuffle` | 1.26, 1.29, 1.36 | 1.64, 1.63, 1.76 | 1.27: missed | 4.15 | |
+
+The last two keep most of their intermediates live at once, and writing those out costs about 30% more CPU time.
+
+### What does a failure cost?
+
+`audit --data-size 50MB` has 200,000 short steps. On one-slot nodes of a 32-core machine, the root or an [owner](../docs/scheduling.md#partitions) gets
+`SIGKILL` or `SIGSTOP` 0.35 s after the plan is split. The target is to add at most the detection time and 1 s. Each figure is the median of three runs.
+
+| nodes | no fault, s | root killed | root paused | owner killed | owner paused | verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| 16 | 1.53 | 1.60 | 2.14 | 1.74 | 2.26 | met |
+| 72, a later build on a loaded machine | 2.16 (one run) | | | | 2.91 | met |
+
+A job of four steps of 5 s takes no longer if its coordinator pauses. [The journal](takeover.md) has every run.
+
+### How fast are small jobs?
+
+| case, on the large machine | old, ms | now, ms |
+| --- | --- | --- |
+| `latency`: a durable one-step job, p50 | 4.7, 5.6, 5.4 | 5.0, 5.0, 4.9 |
+| The same, p99 | 6.5, 8.3, 7.9 | 8.3, 9.3, 8.9 |
+| `chain`: 500 steps, which on the old build includes a compilation | 169, 178, 182 | 32, 27, 28 |
+
+A one-step job waits for three rounds of syncs in turn. With 256 such jobs in flight, 8 one-core nodes on the small machine finished about
+3,700 a second, against a target of 2,000 ([details](small-jobs.md)).
+
+Beside other tenants' endless steps, such a job took at most 0.03 s, or 0.6 s if they held the memory that it needed. The target is 1 s
+([details](tenant-isolation.md), from a development build on a loaded machine).
+
+Other transfers, thunks and single commands were last timed on the old build. [The journal](earlier-figures.md) has those figures.
+
+### Cost of determinism
+
+With fuel counting and canonical NaNs, eight float kernels take 1.22 to 1.28 times as long as native code with 128-bit SIMD
+(the geometric mean, in five runs on a shared AMD EPYC core). `cargo run --release -p hashfold-instrument --example float_kernels`
+measures this. Build procedures with `-C target-feature=+simd128`.
+
+### Overload, weights and priorities
+
+These are three runs of `bench/sharing.py` on a machine with 32 cores. For `overload`, 30 tenants each submit 100,000 small steps to six nodes with
+`--memory 1GiB`, while another runs one-step jobs.
+
+| submissions | time for all | peak memory of a node | p99 of the one-step jobs |
+| --- | --- | --- | --- |
+| at once | 12.2 to 14.4 s | 775 to 788 MiB | 0.11 to 0.12 s |
+| one after another | 17.4 to 18.7 s | 443 to 503 MiB | 0.04 to 0.06 s |
+
+For `precedence`, a job runs on three nodes that have two cores each. The table has its time beside other jobs, divided by its time alone. The
+machine's own speed varied by a quarter.
+
+| the job | steps of 10 ms | steps of 10 s |
+| --- | --- | --- |
+| has the weight of four other tenants | 4.0 to 6.1 | not measured |
+| has weight 20, beside four tenants of weight 1 | 1.24, 1.27 and 1.67 | 0.84 to 1.12 |
+| has a high priority, beside eight jobs of its tenant | 0.97 to 1.26 | 0.74 to 0.93 |
+
+### Buckets, functions and the Python package
+
+`bench/peers/time_next_night.py DIR [--url URL]` opens 10,000 daily NetCDF files, of which one is new, and computes their mean.
+That took 0.57 to 1.14 s for local files and 0.80 to 1.20 s for a bucket, against a target of 1 s. With `preprocess` it took
+10.4 s. The nodes were dev builds on a loaded 32-vCPU AMD EPYC virtual machine
+([all runs](component-measurements.md#buckets)).
+
+A step that applies a NumPy or SciPy function to a small block takes 5 to 9 ms, including its scheduling, against a target of 20 ms.
+That was measured without the conversion of indexes.
+`python bench/peers/time_python_step.py DIRECTORY` measures this,
+here in six runs of 300 steps with a release build on a loaded AMD EPYC virtual machine.
+
+`bench/peers/compare_xarray.py` times the script at the top of this page on compressed monthly files,
+on 16 slots and on 16 Dask workers with flox. A time includes opening the files. The cold Hashfold run
+has its files stored, and nothing compiled or cached. The appended run uploads its 2% of new files.
+
+```sh
+sudo bench/peers/run_isolated.sh python bench/peers/compare_xarray.py --work-directory /tmp
+python bench/peers/time_python_graph.py
+```
+
+| 10.0 GB in 581 files | Hashfold | Dask | ratio of medians | target |
+| --- | --- | --- | --- | --- |
+| cold | 16.1, 15.1, 14.0 s | 115, 113, 114 s | 7.6x | 2x: met |
+| after appending 2% | 2.22, 2.11, 2.15 s | 118, 125, 115 s | 55x | 10x: met |
+| the first upload | 32, 36, 33 s | none | 2.4x with the cold run | |
+
+The systems alternated on 16 vCPUs of an idle AMD EPYC virtual machine, with the files in the page
+cache. A cold run spends about 9.5 s in its job, and most of the rest opening files.
+
+On the same machine, building 200,000 steps in Python takes 0.9 to 1.1 s, and having 8 local nodes accept
+them 0.4 to 0.7 s: 1.3 to 1.8 s together in nine runs, against a target of 2 s.
+
+`bench/peers/compare_operations.py` times 19 single operations on 47 million values, with 4 slots against 4 Dask threads. On a
+heavily loaded machine, Hashfold was 1.4 to 11.6 times as fast. Twelve operations met the target of twice Dask's speed, and
+`mean`, `differentiate`, `cumsum`, `prod`, `ffill`, a short rolling mean and xclim's dry days missed it. Ratios on an idle
+machine are lower ([each operation](component-measurements.md#array-operations)).

@@ -1,6 +1,6 @@
 # Scaling with the first scheduler
 
-These figures date from the release e766293 or before. [The manual](../docs/scaling.md) has the current ones.
+These figures date from the release e766293 or before. [The manual](../docs/performance.md#many-machines) has the current ones.
 
 On 1,000 one-core machines, the nightly graph of 200,000 steps over 300 GB takes 6.6 to 21 s, against a
 target of 4.2 s. With heavy steps, slots are 83% to 85% busy, and the job finishes with the right answers
@@ -31,7 +31,7 @@ in 61,000 messages, and its tunnel shares that core.
 
 The two slow runs finished 99% of their steps in 5.9 s, but a few nodes waited up to 11.4 s for inputs. The
 likely cause is a silent link between two live nodes: some links were reported silent soon afterwards.
-Those runs had no [detours](../docs/transport.md#detours), whose gain at this size is not measured.
+Those runs had no [detours](transport.md#detours), whose gain at this size is not measured.
 
 With heavy steps (`--work 3500`), and failures 12 to 15 s into the job:
 
@@ -263,3 +263,125 @@ its two entries, with one output. All nodes share the machine's cores, which is 
 In a simulation with 1 ms links, the leader of 1,000 voters handles 129 packets for each entry and
 128 a second when idle, and a silent leader is replaced in 2.2 s. At 3,000 voters the figures are
 221, 147 and 3.2 s.
+
+## Figures that the manual used to list
+
+### Scaling
+
+These figures are for clusters of separate machines, and later builds than those above. Every
+answer was checked. *Old* is the release e766293, and a *roofline* is the hardware's lower bound on a job's time.
+
+The machines are AMD EPYC virtual machines with 4 GiB for each core. Their traffic passes through software tunnels on the same
+cores, so a packet costs 100 to 200 µs of CPU time, and one connection carries about 80 MB/s. A separate machine runs the client.
+[The benchmark](../docs/benchmark.md#separate-machines) explains the commands.
+
+### Do more machines make a graph faster?
+
+Each shape has about 200,000 steps over 10 GB, except `long-steps`, which has 2,000. These are first runs of
+`hashfold-bench shapes --seed 41` on two-core machines, one run each. They predate [partitioned jobs](../docs/scheduling.md#partitions).
+
+| shape | 12 machines, s | rooflines | 96 machines, s | rooflines | speedup | old on 96, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| `pipeline` | 5.27 | 2.6 | 2.90 | 11.3 | 1.8 | 6.16 |
+| `wide-reductions` | 7.06 | 3.7 | 3.47 | 5.3 | 2.0 | 5.18 |
+| `stencil` | 8.38 | 7.0 | 7.91 | 6.5 | 1.1 | 19.08 |
+| `two-pass` | 5.51 | 3.0 | 2.63 | 11.8 | 2.1 | 4.70 |
+| `shuffle` | 7.99 | 4.5 | 3.66 | 4.1 | 2.2 | 3.87 |
+| `long-steps` | 6.59 | 1.4 | 1.92 | 2.3 | 3.4 | 2.11 |
+
+The targets are 2 rooflines on 12 machines, and 2.5 rooflines or 6 times the speed on 96. Only `long-steps` meets them.
+With partitions, another cluster of 96 machines was no faster: 2.92, 3.94, 10.75, 3.40, 3.98 and 1.81 s, in the table's order ([details](tail.md#run-4-the-shapes)).
+
+- On 12 machines, a step costs 280 to 400 µs of CPU time in all, and the roofline counts only its kernel and its hashing.
+- In a job without partitions, one coordinator assigns and settles every step, at about 12 µs and 390 bytes each.
+- `stencil` waits for a message at each of its 1,000 levels. A ring of bare sockets on these machines needs 2.95 ms for a level, and the roofline counts only the latency of an idle link.
+
+On 12 machines, Task Bench's stencil keeps 24% of the slots' throughput with steps of 1 ms, and 41% with 3 ms. So its
+[METG(50%)](earlier-figures.md#how-short-may-a-step-be) is above 3 ms there, and the target of three round trips counts as missed.
+
+[The journal](coordination.md) has the profiles.
+
+### How do real workflows run?
+
+These are [the public traces](earlier-figures.md#how-do-real-workflows-run) with 2 GB of data, on 12 two-core machines. Each figure is the time divided by that of an ideal list
+schedule, which moves no data. The target of 1.3 is missed, because of the links and because a step takes 1.3 times as long when both cores are busy.
+
+| Montage | Epigenomics | 1000Genome | BWA | Seismology |
+| --- | --- | --- | --- | --- |
+| 2.69 | 1.81 | 1.40 | 3.30 | 1.77 to 1.94 |
+
+### How long does the nightly graph take?
+
+These are first runs of `hashfold-bench audit` on 240 one-core machines. The current figures are from two clusters, with every call traced, and
+the second had a few weak machines ([method and profiles](tail.md)).
+
+| case | c489607, s | current, s | with new salts, s | target, s |
+| --- | --- | --- | --- | --- |
+| 200,000 steps over 10 GB | 6.6 | 3.5, 3.6 | 2.3 to 3.2 | 3.5: met once |
+| 48,000 steps over 72 GB | 6.7 | 4.2, 5.3 | 3.3 to 5.6 | 3.0: missed |
+| Generating and uploading those 72 GB, on earlier builds | 147 | 62, 52, 56 | | 45: missed |
+
+The first graph waits for its final sum, whose machine receives 131 MB, and for its longest steps. The second waits for the slowest machines.
+
+On 499 such machines, with 200 steps and 300 MB for each, the upload takes 103 s and the first job 7.1 s. Four jobs with new salts took 6.8 to 12.8 s,
+and a graph of 2,000,000 small steps took 18 s. On 240, a job of 40 s took no longer when its root and the leader were killed, and 173 s
+when 119 machines stopped, against a target of 120 s. Each is one run of a recent build ([details](thousand-machines.md)).
+
+The next table predates partitions and packs on demand. It has 200 steps and 300 MB for each machine. The next night changes 2% of the inputs.
+
+| machines | steps | upload, s | first run, s | unchanged, s | next night, s |
+| --- | --- | --- | --- | --- | --- |
+| 96 with two cores and two slots | 19,200 | 42, 39, 37 | 2.07, 1.99, 1.81 | 0.13, 0.11, 0.15 | 0.47, 0.49, 0.43 |
+| 236 with one slot, of which 140 have one core | 47,200 | 146, 124 | 7.63, 6.36 | 0.37, 0.29 | 0.78, 0.89 |
+
+Every machine uploads its share, and the table shows the slowest.
+
+The current engine has not run on 1,000 machines, where the target is 4 s. The old one took 9.0 s there for 200,000 steps over 300 GB, and up to 21 s in later runs.
+It finished a 36 s job in 110 s, with the right answers, when 499 of the machines were destroyed ([details](earlier-scaling.md)).
+
+On 96 two-core machines, `hashfold-memo-bench jobs` finishes about 2,500 one-step jobs a second, against a target of 2,000
+([details](small-jobs.md)).
+
+### How do uploads and large inputs perform?
+
+These are single runs ([method and profiles](imports.md)). On 128 one-core machines, generating and uploading 300 MB on each took 41 s.
+The other cases ran on 32 two-core machines, the first three with links capped at 40 MB/s.
+
+| case | time, s | bound, s |
+| --- | --- | --- |
+| 192 steps each read one blob of 2 GB | 69.5 | 50 for the link |
+| One step sums 32 inputs of 64 MB | 62.4, including the packing for its acceptance | 46.4 for the link |
+| A tree with fan-in 8 sums 256 of them | 45.7 | 27 for the links of its three levels |
+| `audit` over 49 GB of 64 MB inputs, with 1.25 GiB of memory a machine | 9.2 | 1.05 for the CPUs; the target of 1.25 times that is missed |
+
+### What would 3,000 machines and 300 TB need?
+
+All of this is extrapolated, for machines with 32 cores and 10 Gbit/s. Only [the simulation](earlier-figures.md#results-of-the-simulation) has run 3,000 nodes.
+
+| quantity | estimate | basis |
+| --- | --- | --- |
+| Disk for each node | 353 GB, plus a cache of at least 100 GB | 100 GB of input, as 1.33 in stripes and 2.2 in packs |
+| Steps for each node | 67 of 1.5 GB | 200,000 steps |
+| Executing | About 30 s | 150 MB/s for each slot, if the disks supply 4.8 GB/s |
+| Coordinating | A few seconds of one core, mostly while steps execute | The cost of a step above |
+| Importing everything from a bucket | At least 3 minutes, and as much again to pack it for a long job | Each node receives 225 GB, and 220 GB of packs. Its CPU time is 30 s on each core, at 8.7 s for a GB. Packing is unproven beyond 1,000 nodes. |
+| Importing a night's 2% | At least 4 s | The same rates |
+| A year's inputs | 1.1 TB in 208,000 shards on each node | 2.5 PB in blobs of 64 MB. One real node with as many sparse shards needed 70 MB of memory for them, and 15 s to restart. |
+| A year's step records | 1.2 GB on each node | 10 million executions a day. One real node with its 3.65 million needed 49 MB of memory, and 0.4 s to restart. |
+| Publications | 6 GB a year on every node | 200,000 a night at 81 bytes |
+
+[The journal](earlier-scaling.md#packing) has the traffic of packing and restoring on 1,000 simulated nodes, measured on the old release.
+
+### How far does the memo table scale?
+
+These figures were measured on the old release with `hashfold-memo-bench`, and not repeated.
+[The journal](earlier-scaling.md#memo-table) has the commands, the conditions and a comparison with etcd.
+
+| case | figure |
+| --- | --- |
+| Lookups that all hit, on 4, 8, 16 and 32 one-core machines | 0.7, 1.6, 2.8 and 6.1 million keys a second |
+| The same with 10% misses, which ask the leader | 0.4, 0.8, 1.3 and 2.6 million |
+| 200,000 lookups a second in batches of 100, over 50 million publications on 5 local nodes, with a node killed or paused every 20 s | p99 of 9.3 ms |
+| A publication | 81 bytes on every node's disk |
+| Committing publications, on 8 and 100 machines | 114,000 to 204,000 a second, and 70,000 |
+| The records of an executed step | 0.9 KB of disk in the whole cluster |

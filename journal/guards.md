@@ -79,3 +79,24 @@ The memoized job takes 1.3 s, and the rest is the file system: `cp -r` of the sa
 16 s. But 42% of the client's samples were eight threads waiting for the lock of one staging directory.
 With a subdirectory for each 1,024 files, alternating runs took 7.2, 7.7 and 6.7 s instead of 10.7,
 16.7 and 12.5 s.
+
+## The resulting design in detail
+
+### Limits on errors
+
+An abbreviated text keeps its start and its end, and says how many bytes it omits. No outcome depends on it.
+
+| text | bytes that are kept |
+| --- | --- |
+| a name or a path in an error | 256 |
+| a step's log together with its message | 10 KiB |
+| each further error of a job that has 16 MiB of them | 600, and 200 beyond 48 MiB |
+
+In a chain of tail calls that fails, only the first call and the last 65 record the log.
+
+### Limits
+
+Limits apply to a step until its tenant has its outcome. [Another tenant's outcome](../docs/billing.md#memo-hits) does
+not lift them. A step whose outcome the tenant has is known to finish, so it is verified or recomputed without limits, as are its
+ancestors and the thunks that it creates. If it then overflows the stack or fails to compile, as it may in another release, it is
+retried with a stack of 1 GiB, higher compilation limits and finally the other compiler.

@@ -248,7 +248,7 @@ charged for one step of 489, which cost one credit. That build did not charge a 
 Instance reuse, incremental jobs, the sweep and buckets were new, and the previous check had preceded the last commits.
 [testing.md](../docs/testing.md#on-real-machines) has the four runs on 12 machines. None had a violation.
 
-The recorder's graphs are too small for [incremental jobs](../docs/incremental-jobs.md). So during the first three runs, another client ran
+The recorder's graphs are too small for [incremental jobs](../docs/graph-files.md#incremental-jobs). So during the first three runs, another client ran
 294 nights of 1,230 steps, changed 12 inputs each night, and released the old jobs. Every output and each tenant's sum of bills was exact.
 
 `e766293` had filled one of the clusters with the upgrade fixture's history and a job of 10,001 steps. Its 50 recorded queries had the same
@@ -296,3 +296,62 @@ We suspected packs on demand, the detection of slow nodes and takeover. So six c
 
 The slowdown is therefore older than these changes. Under overload, healthy nodes report a slow CPU, and the CPU probe took about 6% of
 the nodes' CPU time in one profile of all scenarios. Neither was changed.
+
+## Fifth round: limits, shares, backups and churn
+
+### Promises and their coverage
+
+| promise | before | now |
+| --- | --- | --- |
+| P1 to P4, memoization, job states, error codes, deletion, isolation, exact bills, budgets | checked | checked |
+| A month's bills stay within the limit. Only new work beyond it is refused, and its jobs finish. | no | A third tenant, whose limit rises slowly. Two of its clients race with budgets of none, 0 and more, and evaluate unpaid steps. |
+| A ref's version is unique, and keeps its object. | checked | Also `--if-version`, and the absence of a deleted version. |
+| A recipient reads exactly while a job is shared. | until `unshare` | Also until an expiry, and in later reads. |
+| A protected upload survives any minority. | no | In the load, and 100 blobs before the loss of 12 of 25 and 33 of 67 nodes. |
+| `diff` classifies every output. | no | Against the native results. Not the causes or the arrays' values. |
+| Priorities and weights starve no job. | no | Every job has a random priority, which its status must repeat. Tenants have the weights 1, 3 and 20. |
+| A current backup has everything that was confirmed. | a test of its own | The whole audit runs on the restored cluster, after churn, in both modes. |
+| P1 to P4 with stripes, steady churn, slow nodes, and partitioned jobs over the grid | no | `long_runs.rs`. These take minutes, so CI omits them. |
+
+Still unchecked by the history: the proportions of weights and priorities, revocations, quotas on storage and queued work, the expiry of
+jobs and packs, refs by date and in graphs, a recipient's own jobs and borrowed objects, incremental jobs, estimates, receipts, buckets,
+the loss of four shards, the loss of a site with a backup that is not current, and the end of a month. Other tests cover them without this load.
+
+Each new rule has a unit test in which one wrong reply violates it (`checkers/tests/features.rs`).
+
+### Findings
+
+| | seen | cause | fix |
+| --- | --- | --- | --- |
+| 10 | Bills of 443 credits under a monthly limit of 90, in each of three runs. | An evaluation had no budget and reserved nothing. A job with a budget of 0 made its steps known, and `eval` then executed and charged them. | Under a limit, an unpublished step is evaluated with a budget of 0, which suffices if it is paid for, and otherwise again with the free credits. Giving every evaluation the free credits would have serialized an auditor's requests with the tenant's jobs. |
+| 11 | A running job was `pending` in the restored cluster. | A backup has no packs, so the job is accepted again. | None. The manual now says so, and the checker permits it across a restore. |
+
+Three failures were not the product's:
+
+- The load set the limit again after the first of two audits had removed it and spent more (seed 504). It now stays removed.
+- The scenario with slow nodes first waited for an outlier, and timed out after 180 s at a load average of 140 (seed 502). It now only logs the verdict.
+- A paused node died of SIGHUP, as in the third check, in a run whose shell had exited (seed 503). The sender was not found.
+
+### Runs
+
+Debug builds on one machine of 32 cores, at a load average of 100 to 290. "CI" is the scenarios outside `long_runs.rs`, without that of 67 nodes.
+"Partitioned" is `HASHFOLD_MIN_PARTITIONED_STEPS=2`. The first commits were rebased before they landed.
+
+| commit | seed | scenario | attempts | indefinite | violations |
+| --- | --- | --- | --- | --- | --- |
+| before fix 10 | 501 | processes; churn; asynchronous backup | 21,775 | 1,950 | 104: finding 10 |
+| with fix 10 | 502 | CI, 25 scenarios | 139,756 | 23,499 | 0 |
+| the same | 502 | churn; both backups | 12,321 | 610 | 1: finding 11 |
+| with the recovery of resumed runs | 503 | stripes; 66 nodes; synchronous backup | 9,186 | 354 | 0 |
+| the same | 504 | CI, partitioned | 136,724 | 18,556 | 1, the load's own |
+| `fca97fef` | 505 | CI, 23 scenarios | 128,237 | 16,807 | 0 |
+| `fca97fef` | 506 | churn; synchronous backup; 2 slow nodes of 9 | 17,828 | 1,133 | 0 |
+| `5ec517a6` | 507 | the other two of CI | 9,796 | 1,481 | 0 |
+| `5ec517a6` | 508 | CI, partitioned | 136,582 | 23,950 | 0 |
+| `5ec517a6` | 509 | the loss of 33 of 67; stripes | 10,869 | 236 | 0 |
+| `5ec517a6` | 510 | 2 slow nodes of 25 | 4,726 | 134 | 0 |
+| `5ec517a6` | 511 | asynchronous backup; 66 nodes | 11,126 | 397 | 0 |
+| `5ec517a6` | 512 | CI, 25 scenarios | 148,575 | 26,069 | 0 |
+
+The slow nodes were paused for 90 ms of every 100. On this overloaded machine neither cluster named them as outliers, also not that of 25 nodes,
+where response times count. So these runs check the promises with slow nodes, but not the paths that avoid an outlier.

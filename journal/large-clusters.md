@@ -107,7 +107,7 @@ rooflines, since planning alone takes 1 s before any worker starts.
 ## Third attempt: 1,000 machines
 
 Commit 816a90a, after the changes in [nightly-makespan.md](nightly-makespan.md), [minority-loss.md](minority-loss.md)
-and [control-log.md](control-log.md). The smaller sizes ran edc5d7b. [docs/scaling.md](../docs/scaling.md) has the figures.
+and [control-log.md](control-log.md). The smaller sizes ran edc5d7b. [Earlier scaling](earlier-scaling.md) has the figures.
 
 | | 999 machines, first attempt | 270 machines, second attempt | 1,000 machines |
 | --- | --- | --- | --- |

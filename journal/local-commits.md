@@ -180,3 +180,55 @@ a chunk, and any other change leaves the template published.
 
 `DataTree.to_netcdf(compute=False)` fails under `distributed` in xarray 2026.9 alone, with both engines. xarray closes the file and then reopens it to
 sync it, so the client keeps HDF5's lock. A hook closes it again for a write of results.
+
+## The resulting design in detail
+
+### Local outputs
+
+Every local output is built in a hidden directory beside it, synced, and published in one atomic step, so the disk needs space for both
+versions. A write that fails, is killed or loses power leaves the earlier output or the whole new one. After success, a power loss
+loses nothing. A reader that opens a file meanwhile gets one of its two versions.
+
+A replaced file or directory keeps its mode and ACLs and, if the writer may set them, its owner and group. Hard links, open
+descriptors and bind mounts keep the earlier contents. A symbolic link to the output is followed. A mount point or a working directory
+stays in place, and so do the other files in an output directory. A new file in an output directory inherits the group and the default ACL
+of that directory, not of its subdirectory.
+
+A killed write may leave two kinds of entries, which uploads skip and the next write of that output removes. You can delete `.hashfold-*`.
+Do not delete `hashfold-commit-*`, because the output's files are then symbolic links into it.
+
+| output | limit |
+| --- | --- |
+| A whole directory, or one that another machine reads | An `open` call that blocks for over 100 ms during the commit may find no file. |
+| On several file systems | Each file system has its own atomic step. |
+| Without symbolic links, as on exFAT | Files are replaced one at a time. A killed `to_zarr` leaves a store that does not open until the next write restores it. |
+| Without an atomic exchange, as on NFS | If a file replaces a directory or the reverse, the output is briefly absent, and after a kill until the next write. |
+| A file that is a mount point, or in a read-only directory | It is overwritten in place, so a kill can truncate it. |
+
+### Writes from Python
+
+A result must fit in the client's memory, except with `to_zarr`, which writes in batches or lets the nodes
+[write to a bucket](../docs/buckets.md#python). `to_zarr` lists the chunks in each array's `hashfold*.json` files, so that a lost chunk is
+later an error.
+
+`to_netcdf`, `to_zarr` and `save_mfdataset` [commit a local output](../docs/cli.md#local-outputs) as the command line does. A write that fails or is
+killed leaves the earlier output or the whole new one, and one that has returned survives a power loss. A store object other than a
+directory, such as a `ZipStore`, gets the changes only after the whole write has succeeded, but not in one step.
+For a bucket, see [its own rules](../docs/buckets.md#python).
+
+If the program has the NetCDF file open for writing, as with a `NamedTemporaryFile`, its descriptor reads the new output too. The write is
+then refused while a dataset, a memory mapping or another process uses that file.
+
+Dask variables in the same object use your Dask scheduler, whose workers need this package and the output's file system. But `to_zarr` runs a
+process pool's tasks one at a time in the client, and a distributed cluster's in the client's threads if the result is large or remote.
+
+With `compute=False`, the call commits everything except the Dask variables, so other writes can fill that template. If you compute the
+returned object while the template is unchanged, the earlier output returns until the last task commits the whole new one. It can be
+committed only once. `save_mfdataset`, and `to_zarr` of a large result, write the Dask variables at once too.
+Once you submit the object to `distributed`, your process's later writes of that output wait for it, unless it writes a region. It fails
+if another writer meanwhile changes what it replaces. With `safe_chunks=False`, that includes another region of a Dask variable's chunk.
+A region's template also counts as changed once another process has written to one of its chunks.
+
+Concurrent writers that use this package may write separate variables, groups or regions of one local output, or append to it. They
+take turns by a lock file beside it. A write fails if it finds
+that another program has meanwhile changed the NetCDF file, a chunk that it replaces in part, or the length that it appends to.

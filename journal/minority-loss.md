@@ -49,3 +49,19 @@ The first two were [built later](large-packs.md).
 
 A coordinator that survives keeps the consumers of lost steps where they are. With 74 of 150 local nodes lost
 the job finished, but moved 1.7 times its input bytes. Successors, in the other runs, moved 0.1 to 0.2 times.
+
+## The resulting design in detail
+
+### Limits
+
+- Only packed data is certain to survive: the descriptions and inputs of accepted jobs, and protected uploads, until
+  [their packs](../docs/storage.md#packs) expire. A job of `submit` that finished before its inputs were packed has packs of its outputs instead,
+  so `eval`, `verify` and reviews of its steps may lack inputs. A job of `run` that finished before its acceptance has no pack.
+- A striped blob is lost with five of its 16 disks. After the loss of many disks, that affects [far more blobs](../docs/stripes.md#what-survives-what) than with replicas.
+- A result whose three replicas are lost keeps its hash, and `wait` or `eval` recomputes its bytes if its inputs are left.
+- An object whose record is lost cannot be read even if a copy is left, because nothing shows whose it is. A pack or another
+  upload restores it.
+- `wait` rebuilds a lost report without its timeline. It cannot do so for a failed job that used `--execute-twice` or ran in a
+  cluster with determinism faults. Run that graph again.
+- The record that a tenant paid for a step can be lost. The step is then [waived](../docs/billing.md#unreachable-records).
+- Losses are [reported](../docs/operations.md#after-three-or-more-disks-are-lost).

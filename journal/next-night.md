@@ -77,3 +77,46 @@ Recognizing repeated shapes of line was not measured alone. After it, matching l
   meanwhile could pair one graph's digest with another's job.
 - The first version ignored a manifest while three nodes were down, which in a cluster of thousands is most of the time.
 - A manifest takes every settled step as paid. That exposed steps that settled while a job wrote its last records, and were never charged.
+
+## The resulting design in detail
+
+### The prefix of a large graph
+
+Reading a graph of millions of steps takes seconds. So before `run` or `submit` reads a file of 64 MiB or more, it sends a *prefix*:
+4 MiB of its first steps, with the lines that they name. The cluster compiles those steps' procedures and gives the workers their code.
+It executes no step, since only the whole graph shows which steps are demanded.
+
+No prefix is sent if its lines include a `file` line or name a later line, or with `--budget` or `--execute-twice`.
+
+From 8 MiB, the client also announces the file's size. While it waits, the node touches the memory that the graph will need, up to the size of its cache.
+
+### Incremental jobs
+
+A nightly graph usually differs little from the previous night's. So a graph of 1,024 steps or more is sent as its difference from an
+earlier job, its *base*. The cluster then hashes, locates and looks up only the steps that changed. `run`, `submit` and the Python
+package do this without an option. Answers, hashes and prices are the same with and without a base.
+
+### On the client
+
+The client keeps its last eight large graphs for each token, with their `text` literals, in files that only its user can read. They are
+in `DIR/graph-cache` with `--cluster DIR`, and otherwise in `$XDG_CACHE_HOME/hashfold/graphs` or `~/.cache/hashfold/graphs`. That
+directory is safe to delete. Keep it between nights if the client runs in a fresh container.
+
+The fastest case is a graph file with at most 64 `file` lines, in which only the values of `hash` lines or the contents of files have
+changed. The client then parses nothing. Otherwise, and for a graph from Python or a pipe, it builds the graph and sends the steps that the most similar earlier graph
+lacks. If more than half differs, it sends the whole graph.
+
+### On the cluster
+
+The coordinator of a finished job keeps its graph, hashes and results in memory, at about 250 bytes a step. A node keeps up to 16 such
+bases. The same node coordinates the next job, and stores its whole description, so that job is as durable as any other.
+
+The client sends the whole graph instead if the base was cancelled or released, if its coordinator has restarted or evicted it, or
+if data was lost. Every
+step is looked up again after a determinism fault or a new suspect, and with `--execute-twice`.
+
+### Limits
+
+Some work still grows with the whole graph: reading the file, the coordinator's state for each step, storing the description, checking
+that every input is packed, and reporting each output. An input that is a directory, and each file of a graph from Python, is
+located again every night.

@@ -33,3 +33,18 @@ took its fuel from those limits. It now reads the tenant's own costs under the r
   three numbers stay in the layout as a rank.
 
 A miss asks more replicas than a foreign record does, and compiled code and stored bytes are shared. Those times were not measured.
+
+## The resulting design in detail
+
+### Memo hits
+
+The steps of a [shared job](../docs/shares.md) are free hits for its recipient. They are the only exception to what follows.
+
+A record is a memo hit only for a tenant that has a claim or a marker in it. A paid hit is free. An unpaid one comes from a concurrent
+or interrupted job of the tenant, and is charged like an execution. Any other tenant executes the step, within its own limits.
+All tenants write to the same record, so different outcomes are still a [determinism fault](../docs/guarantees.md).
+
+Tenants do share compiled code and stored bytes. A job's time can therefore show that another tenant has used the same module, or
+has stored the same large value. A secret `salt` does not hide those.
+
+A record of format version 1 has no cost, and names jobs instead of statements. It counts as paid for the tenants of those jobs.

@@ -54,3 +54,22 @@ so each must be either read or written anew.
 | Trust a recent write or verification, or the file's times | It misses silent damage, which a test of acceptance injects. |
 | Packs on five nodes | It replaces two reads by 2.5 writes. Only later jobs on the same inputs would gain. |
 | Count the step's own read as one verification | 3.0 instead of 4.0. Not built. |
+
+## Acceptance was inferred from the job's state
+
+Nodes, the client and the history check all took any state but `pending` for accepted. A job of `run` can finish without coverage, so a
+later `wait=accepted` returned although nothing was packed. A status now has `is_accepted`, which is true exactly if the log has a coverage.
+
+| option for a job that has finished without coverage | verdict |
+| --- | --- |
+| Refuse the wait with status 409 | It is honest, but leaves the user no way to protect those results. |
+| Log the waiter's request, so that the job packs before its end | It loses the race with `Finish`, and does nothing for a later wait. |
+| Rewrite the finished job's record | A record is invisible to earlier entries by its log index, so a replayed `Start` would create the job again. |
+| **Pack the outputs afterwards, and log `AcceptFinished` in a record of its own** | Chosen. Reading a finished job without coverage costs one more lookup in the table. |
+
+## A partitioned job that could never pack its outputs
+
+`--stripes --seed 1757` repeated "cannot pack the outputs" without end. The stripes, the two lost nodes and the missing fallback to the inputs
+were all suspected, and none was the cause. An output had its record on three nodes, but no valid grant, as after a removal by its tenant before the job is its root.
+After the failed packing, the job confirmed its outputs again, but only those of the root's own partition. It now asks every partition, and a test
+deletes outputs at that moment. No fallback to the inputs was added: the confirmation stores again whatever the packing cannot find.

@@ -138,3 +138,64 @@ Releasing the second and third replicas from the page cache too was not tried, s
 
 Two behaviours still depend on the cluster's size, because a small cluster would pay for them. Filling a batch with other requests'
 objects would delay a small job's acceptance, and sending missing fragments again would wait twice for a hung disk.
+
+## The resulting design in detail
+
+### Packs
+
+An accepted job must finish with any majority of the nodes. With up to six voters, every majority includes one of an object's
+three replicas, so the cluster only reads and verifies each of them before it accepts a job. A larger cluster
+accepts a job only once its description and inputs, or else its outputs, are in packs.
+
+A *pack* is a batch of objects, which Reed-Solomon coding turns into one *fragment* of up to 0.875 MiB for each node. A pack has at most
+an eighth of the node's memory cache, or 32 MiB if that is more. One holder of each object, its *packer*, packs it. With N voters, of which L are reachable and f = (N - 1) / 2 may
+fail, any 0.9 × (L - f) fragments decode a pack. The remaining tenth is slack for damage and membership changes.
+
+Above 64 nodes, the packers of a job pool small shares: one node packs them together, until the fragments have about 64 KiB or the pack
+16 MiB. The number of packs therefore follows the job's bytes, and not the number of its packers.
+
+So packs take about 2.2 times the size of their objects, beside their replicas or stripes.
+
+**Packing on demand.** Only a job or `upload --protect` creates packs. If no node has more than 8 MiB of a job's inputs to pack, and there
+are at most about 28,000 of them, they are packed at once. Otherwise the job first runs alone for as long as the packing would take, by the packers' last measured rates, so its
+acceptance takes about twice that time. If the job finishes first, its outputs, report and description are packed instead, unless the
+unpacked inputs are smaller, and one log entry accepts and ends it. Nothing waits for the acceptance of a job of `run`, so its packing
+starts four times later, and after at least 3 s, or 16 s from 400 nodes, and 7 s more for each 100,000 inputs. If such a job finishes first, a later request with `wait=accepted` packs its outputs. A cluster without packs defers the verification of large inputs in the same way.
+
+**Acceptance.** The coordinator lists the job's packs, and which of their objects are no uploads, in a *manifest*.
+One `Accept` entry in the control log names the manifest,
+the disks that have fragments, and how many of them suffice. The voters change only if every unfinished job still survives any
+minority afterwards. Otherwise its coordinator first packs the inputs again. In a cluster without packs, it confirms their
+three replicas instead.
+
+**Restoring.** When an input has no reachable replica, the coordinator restores all of the job's lost inputs, in the order of their readers.
+The steps that do not depend on them run meanwhile. Each pack is decoded by one node, also if several ask for it, and that node reads only the
+parts of the fragments that hold the lost objects. It verifies each object, and stores it again. Packs of earlier releases are read whole.
+If the packs of a job's outputs do not decode, `wait` recomputes the lost outputs once fewer than three nodes are down.
+
+**Reuse.** An object is packed once for all jobs. Its packer leaves a hint on two nodes, so that another node finds the pack if the packer is
+down or has lost its disk. An object below 16 KiB has no hint, and is packed again instead. A pack that seems to have too few fragments has them counted again before its objects are packed anew.
+
+**Maintenance.** Each node verifies its fragments daily, and looks for missing ones at its start. `ok-to-stop` waits until they are rebuilt. After disks are replaced or removed, the voters rebuild the fragments of
+every pack that would no longer survive any minority. If the cluster has shrunk or grown too much for a pack's fragments, they
+encode the pack again for its present size. A node leaves only after the live voters that stay have done so, and can
+decode each pack without it. A voter that is down gets its missing fragments when it returns.
+
+**Expiry.** A pack expires 6 to 8 days after a job last named it, but never while an unfinished job needs it. A long job
+renews its packs every six days at most. Only the time
+during which the cluster has a leader counts, in whole hours, and no wall clock affects it.
+
+#### Limits
+
+- With barely a majority up, every node gets a full copy, so a large submission is slow or waits for space.
+- A tree or a manifest is never split over packs. If it exceeds 2 MiB, and so few nodes are up that its fragments would take more than
+  the memory cache, 256 MiB and four times its size, its job is accepted only once more nodes are up. The job runs meanwhile.
+- A pack takes at least 130 bytes on every node, and a small upload can wait 4 s for its pack at 1,000 nodes.
+- The coder limits a cluster to about 50,000 voters.
+- Each further encoding of a pack takes about 2.7 times the size of its objects, beside the earlier ones. The first is needed when a
+  large cluster has grown or shrunk by about 6%. It suffices from about 80% to 220% of the size for which it was made.
+- Replaced packs, and the packed bytes of deleted objects, use space until they expire.
+- A manifest is held in memory: about 3 MB for 150,000 objects in 300 GB, and 110 MB for 300 TB.
+- Without packs, the acceptance of each long job reads all three replicas of its inputs.
+- Rebuilding a damaged fragment reads its whole pack.
+- A lost object that is requested outside a job is looked for in the manifests of all of its tenant's recent jobs.

@@ -17,8 +17,6 @@ The second run traces every call, and asks:
 
 The third run asks what pacing and a reserved worker each gain, and whether stripes cause the tail over 72 GB.
 
-The fourth run asks what a takeover and the loss of 119 machines now cost a long job. Links and cores bound a restoration, and local nodes share both.
-
 ## Results
 
 Each run had a fresh cluster of 240 one-core machines, and every answer was checked. Traffic passes through software tunnels on the same core, and
@@ -65,9 +63,4 @@ In run 2, the last 1% of the steps took 1.5 to 2.2 s. The two traced workers wer
 three steps after 2.8 s, while it also served the workers that took its steps. With replicas, in run 3, the last 1% took 0.7 to 0.8 s. That is two jobs each, on different clusters, and run 3 also paced.
 With either layout a first job moves 13 to 14 GB, where the references need 2.4 GB.
 
-## Next
-
-1. Confirm the inputs before the first wide transfer, or let workers record and hand over steps without that confirmation.
-2. Profile the wide step's home, which takes 2 to 5 times as long as bare sockets. Open its connections at assignment, choose a fast machine, and measure the reservation.
-3. Keep a step on a slow worker if most of its inputs have arrived there, and batch a wide step's fetches by holder.
-4. Spread a series of striped inputs over several homes, since any home must fetch them.
+[The tail](tail.md) continues from here.

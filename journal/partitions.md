@@ -81,10 +81,11 @@ that only blocked outputs need, as any later plan of an unpartitioned run does.
 | Siblings' statements look like rivals | `combine_seals` removes them. Tested. |
 | Ancestors become free when their owner is replaced | `UnconfirmedImport`. Tested. |
 | A fault races with a seal | `SequenceMismatch`. Tested. |
+| Adopted blocks have unreported claims | A step that no worker mentions counts as unreported. That is tested, and so is the withdrawal for an unreported step. |
 | A removed duplicate loses its payer | Nothing is removed from a ledger. Tested. |
 | A check executes an import | Refused, and only the root forks. Tested. |
 | Recomputation takes a round trip for each level | The job is resumed at depth nine. The count is tested. |
-| Crash loops of owners escape their delay | Resuming advances the job's epoch, like a failure of its coordinator. |
+| Crash loops of owners escape their delay | Resuming advances the job's epoch, like a failure of its coordinator. Tested. |
 
 Half of the simulation's seeds partition every job of two steps or more. With all jobs partitioned, 1,650 seeds passed at the first attempt.
 So did 362 of the node's 366 cluster tests; the other four assert the traffic or identity of a single coordinator. Repeating that later found one bug:
@@ -132,8 +133,33 @@ Two changes followed. **Neither has been measured on machines.**
 
 ## Open
 
-- The root still hashes, plans and splits the whole graph in one thread before any step starts. It assigns the plan to its own dispatcher and then discards that.
+- The root still plans and splits the whole graph in one thread before any step starts ([its cost](serial-start.md)).
 - A job with a budget makes its outputs durable only at its end, and is resumed if it loses an owner.
 - A seal carries 8 bytes for each execution, which the root sorts. Owners could send them earlier.
 - An owner plans its whole partition again if one of its homes fails before the first assignment.
 - The dedicated coordinator and the intervals that grow with the workers remain, since deep graphs and jobs after three failures have one coordinator.
+
+## The resulting design in detail
+
+### Partitions
+
+One node cannot assign, settle and bill the steps of hundreds of workers as fast as they execute them. If the first plan of a job has at
+least 16,384 steps (`--min-partitioned-steps`), its coordinator therefore becomes the *root* of a partitioned run. A deep graph
+also needs 1,024 steps for each time that one of its paths crosses between partitions.
+
+From 8,192 inputs or lookups, one node of each of about √N groups reads their records for the root, which reads the rest itself if one is late.
+
+1. The root cuts the N workers into about √N ranges with equal step counts. The steps of each range are a *partition*, and one of its
+   workers is the *owner*. Memo hits stay with the root.
+2. Each owner coordinates its partition like a run of its own, with its own ledger. It plans lost steps on its range and on the holders of
+   their large inputs. Values and handovers pass directly between workers, whatever their partitions.
+3. Owners tell one another when a step that another partition reads has settled or failed, and ask for lost values to be recomputed.
+4. When every output is complete, the root stops the owners and collects a *seal* from each: its charges and answers. It accepts only a set
+   with no message in transit, charges a key that several partitions used once, and publishes.
+5. After the job has ended, the root collects the other outcomes, for sampled checks and for the next job's base.
+
+Answers, bills and reports equal those of a job with one coordinator. While the job runs, its price may count a key once for each partition.
+
+The job is resumed from its records if lost values depend on one another across more than eight partition boundaries, which counts as a
+failure of its coordinator. From the third such failure on, the job is not partitioned. Neither is the rest of a job whose partitions
+together [exceed its budget](../docs/billing.md).

@@ -73,3 +73,67 @@ A write to three replicas costs 5.4 to 10 µs of CPU in total, against a budget 
 46% was the kernel zeroing new pages, and the crate's own code was under 5%. Setting mimalloc's purge
 delay to 10 s, with or without huge pages, changed nothing measurable in the 200,000-step
 `statistics` job, in which the crate's own code is about 2% of the nodes' CPU time.
+
+## The resulting design in detail
+
+### Placement
+
+Every node has 64 points on a hash ring. A record's key is also a point on that ring, and the nodes that follow the point are its
+*preference order*. The first three voters in that order that are up are its *holders*, in different failure domains where possible.
+
+An object's point, its *position*, is stored in its record and need not follow from its hash. The client chooses the position of an
+upload, so that a step's inputs share holders. A large result stays on the node that computed it.
+
+### Writes
+
+A write goes to the three holders at once, and is acknowledged when three voters have synced it. If a holder fails, is full or is much
+slower than the others, the write also goes to the next node in the order, a *substitute*. An object is written first and its record
+second, so a record never names copies that did not exist. A node that already has a copy reads and verifies it before it acknowledges.
+The write of an object's record ends with a read barrier on the control log, or for a small job's output with [a condition on its `Finish`](serial-hops.md), and is repeated if its nodes no longer count in the
+current view. So a node that cannot reach a majority acknowledges no upload. For a small job's small outputs, the entry that finishes the job
+checks that condition instead.
+
+With three or more failure domains, every write, handoff and repair spans at least two. Only a domain that has at least half of the
+members is *exempt*, and may have all three replicas: its loss stops the cluster in any case. So every majority can take a write.
+
+Replicas merge the writes of one record in a way that does not depend on their order, so they converge. Whoever sees two outcomes in
+one step record reports a determinism fault.
+
+### Reads
+
+A *fast read* asks one holder, and also the next if the first is late or may lack the record. Its miss proves nothing. Lookups of
+steps use fast reads, because a wrong miss only costs an execution.
+
+A *search* asks every node that may have the record, its *candidates*. It follows a fast read that misses an object's record, and
+precedes every removal. It proves an absence only if no candidate is silent, or if those that are silent or have lost records
+cannot be all replicas of one record: they are fewer than three, or share a domain that every write had to leave.
+Otherwise the answer is "unavailable", and nothing is removed. A proof also needs a read barrier, which shows that the
+search has used the current members. A *thorough read* asks the same nodes without the barrier.
+
+### Handoff, repair and scrub
+
+- A *handoff* moves data to its proper holders from a substitute, or after a node joins, drains or returns.
+- A *repair* restores the third copy. It starts after 1 s for a lost disk, but after 60 s for a node that is down, since that node may
+  only be restarting. If it fails after another, the ranges that they share wait only 10 s.
+  Last copies go first. Repairs and handoffs use a substitute for a holder that is full, as a write does.
+  A repair continues when other nodes fail or return, and is repeated only in the ranges in which it has failed.
+- A *scrub* verifies every durable copy once a week, and resumes after a restart. A corrupt copy is replaced at once, also when a read finds it.
+
+These tasks slow down while jobs use the node, but the repair of lost data or of a last copy may take half of its time.
+[`cluster status`](../docs/operations.md#status) shows their progress.
+
+A node drops a copy only after three nodes ahead of it have verified theirs. It marks the copy first, and never confirms one that it then
+drops, so three copies remain even if nodes disagree about the holders. [Retention](../docs/retention.md#protocol) describes how the copies of
+removed objects are collected.
+
+### Limits
+
+- A fast read can miss a step record that is on a substitute, until its handoff. That costs an execution.
+- A search can miss a step record that was written past more than six nodes which its writer could not reach, but which were not
+  marked down. That lasts until its handoff.
+- If three of a key's candidates fail before any is repaired, and are not in one domain, they may have its only record. A miss of that key
+  is `unavailable`, and its range stays open, until one returns or the operator acknowledges the loss. With up to nine nodes, that is every key.
+- A search with more than 128 candidates proves no absence.
+- The write of an object's record fails while those of its nine nodes that answer share a domain that is not exempt, until the others
+  are marked down. A repair in such a range waits while only that domain has space.
+- Two consecutive slow forwarders slow the readers behind them.

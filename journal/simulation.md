@@ -227,3 +227,30 @@ On commit 9507f5f, a seed with 3,000 nodes forms its cluster, loses 1,499 nodes 
 It needs 24 GB, and its final checks do not end within two hours.
 
 The broken builds were first reported by these numbers of 200 seeds: `no-sync` 27, `no-comparison` 10, `no-verification` 26 and `no-pack` 4.
+
+## The resulting design in detail
+
+### A run
+
+The seed also selects a scenario. `jobs` mostly runs graphs, and `retention` races uploads with deletions. `runbook` empties one disk after
+another as `ok-to-stop` permits, and `emptied-seeds` restarts all seed nodes with empty disks. `full-disks` runs only if it is named: it
+uploads until every disk is full, and then reads, deletes and removes a node without adding space. Also by name, `interrupted-removal` cuts
+the power during three removals, `writes-after-drain` removes drained nodes that have taken uploads, and `repair-beside-full-disk`
+replaces disks while one stays full. `failures-after-repair` stops two nodes as soon as a replaced disk is reported as repaired. In
+`wait-after-replacement`, clients download finished jobs' outputs as soon as three emptied nodes are back. In `removed-coordinator`, a
+removed node keeps running, and must give up its job. In `restore`, the cluster is restored from a stopped or a rolling backup, without up to two copies.
+
+Three scenarios keep a fault through their jobs, reads and deletions. In `reaches-only-leader`, one follower loses its links to the
+others, and in `misses-some-peers` to some of them. In `crash-loop`, it crashes soon after each start. They run only if they are named.
+CI omits `misses-some-peers`.
+
+Four scenarios with a fixed sequence check that no root trusts an earlier store. `literal-inputs` names an earlier literal by its hash.
+`refs` sets refs while their objects are removed and nodes stop, and `shares` does the same to a recipient's submission.
+`inherited-directory` and `publication-outage` release an entry of a directory before its job returns it, and `repeated-deletion` delays
+an attempt beyond a new upload. In every scenario, a client locates everything that a job's results reach as soon as they are returned.
+
+Five further scenarios run only if they are named. In `growth`, seven nodes grow to 30 before they can hand off their records. In
+`two-outages`, one minority of 33 nodes returns only after another has failed. In `successive-failures`, eight of 72 nodes fail in
+turn, and releases and deletions must then succeed. In `steady-churn`, one of 16 nodes fails every 30 s while others return or get new
+disks, and in `lost-domain` a whole failure domain fails. In both, each release, deletion and upload under a quota must succeed within
+30 s, a dead node must leave, no segment may be reported as lost, and the bills must be exact.

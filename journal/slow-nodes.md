@@ -1,6 +1,6 @@
 # Slow nodes
 
-2027-01-09. [The manual](../docs/slow-nodes.md) has the rules.
+2027-01-09. [The manual](../docs/scheduling.md#slow-nodes) has the rules.
 
 ## Problem
 
@@ -68,3 +68,67 @@ that came too late, copies and hedged reads alone gave the disk case a ratio of 
   within three minutes. Most were withdrawn after 8 to 20 s. The loop had counted the kernel's and the tunnel's work for the node's own packets as waiting,
   and the two measurements could come from different jobs. A verdict now needs three consecutive ones, and a factor of 9 under traffic; one good measurement
   ends it. A node that is 3 to 9 times slower under traffic is thus relieved only by copies and handovers. This has not been run on those machines.
+
+## The resulting design in detail
+
+### Slow nodes
+
+A node with a slow CPU, disk or link stays a member, but other nodes take over its work. Nothing here changes an answer, a price or
+the number of replicas. [The journal](slow-nodes.md) has the measurements.
+
+### Late steps and reads
+
+An execution *stalls* while it waits for a core, for the disk or for remote bytes, and while its process is stopped. Once it has stalled
+for 0.1 s, and for twice as long as it has run, one idle worker may take a copy of it. The first result is used. A step that is merely
+long is not copied, and neither is a copy. The steps that are queued behind it leave in ordinary [handovers](engine.md#handovers).
+
+A read is *late* when its source has sent nothing for 50 ms, and for 8 times as long as the reader's other sources need. The reader then
+turns to another holder, keeps the chunks that it has, and ranks the late source last for 5 s. At most 5% of the reads are repeated in
+this way, apart from those at outliers.
+
+### Outliers
+
+Each node compares itself with the median of three peers, and writes to the control log when it becomes or ceases to be an *outlier*.
+
+| resource | measurement | outlier | recovered |
+| --- | --- | --- | --- |
+| `cpu` | The rate of a fixed loop, without the node's own load | 3 times slower in three measurements in a row, or 9 times while its link is busy | Less than 2 times slower |
+| `disk` | The median time of the last five reads or syncs, without the time that their load takes at 200 MB/s | 50 ms, and 8 times slower | Below 50 ms, or less than 4 times slower |
+| `link` | A probe to two peers, after a reader reports a late read or the node's own reads are slow | 8 times slower than other sources | Less than 4 times slower |
+| `host` | From 24 nodes, while steps run: the process's CPU time and the host's idle time | For 0.4 s, under a sixth of a core on a host that is not idle, unless two of three peers are starved too or share its host, or an eighth of the nodes are outliers | After 15 s, and 4 times as long for each repetition, up to 10 minutes |
+
+An outlier is left out of new plans and takes no handovers, and each of its executions may be copied after 0.1 s. Running jobs take their
+steps back: at once from a slow disk, link or host, and after 5 s from a slow CPU. A step that no other node may execute still goes to it.
+In a large cluster, it relays messages only if no other node can.
+
+With a slow disk or link, reads ask the node last, and writes go to a [substitute](../docs/replication.md). Intermediates that only it has are
+recomputed, while their transfers continue. Striped inputs whose home it is are read from their shards. A [gatherer](engine.md#wide-steps)
+keeps its step for 5 s unless its link is slow. A slow [host](tail.md#runs-6-to-8-starved-hosts) is treated like a slow disk, but its intermediates are not recomputed. An outlier measures itself again at least every 16 s, and so recovers without an operator.
+If more than a third of the nodes that are up call themselves slow, none counts as an outlier.
+
+### Finding them
+
+| where | what |
+| --- | --- |
+| `cluster status` | `slow cpu`, `slow disk`, `slow link` or `slow host`; with `--json`, `slow_resources` |
+| The dashboard | The node's state |
+| `GET /v1/cluster` | `slow_nodes`, such as `{"4": ["disk"]}` |
+| Python | `Client.list_slow_nodes()` |
+| Metrics | `cluster_nodes_slow` |
+
+### Cost
+
+An idle node measures nothing. A node starts to after 2 s of executing, a disk delay of 50 ms, or a read of 250 ms. It then uses 15 ms of
+one core every 4 s, and calls four peers every 30 s, or every 5 s while its disk is delayed. Each of those peers syncs once, and runs the
+same loop. A reader reports at most five late reads a second.
+
+### Limits
+
+- Plans give the nodes that are no outliers equal shares for each slot. Only handovers correct smaller differences in speed.
+- A slow node keeps its roles as the leader, and as the coordinator or an owner of a job.
+- A disk or link that is slow for a few tenths of a second can cost running jobs as much as the loss of its node.
+
+## A slow link among eight nodes
+
+With one link limited to 100 Mbit/s, a job over 256 MiB took 4.4, 6.0 and 6.7 s on commit 19e86de5, and 4.5, 5.8 and 6.4 s with that node killed. The machine had a load
+average above 100 on 32 cores, which can hide the link. So the target of 1.5 times is not shown yet.

@@ -40,3 +40,88 @@ and eviction tests found two faults:
 
 - A damaged block hid its intact neighbours from lookups when many keys shared their first 8 bytes.
 - An object that was read only from memory looked unused on disk, and was evicted first.
+
+## The resulting design in detail
+
+### The data directory
+
+All files are in `DATA/store`, which a running node locks. The name of the file `format.*` has the format's version. A node
+raises an earlier version before any other write, and refuses a later one.
+
+The store has three structures:
+
+- A *log* (`NAME.log`) is a sequence of checksummed records. Concurrent writers share one sync. Its header holds a length that is
+  known to be synced, so an invalid record below that length is data loss, and one above it is only an interrupted write.
+- A *table* is a log-structured merge tree with 32-byte keys: a log, and sorted files (`NAME.A-B.run`). The file `NAME.lost`
+  means that the table has lost data that is not yet repaired.
+- An *object* of up to 1 MiB is appended to a segment file (`objects.*.segment`), which a table indexes. A larger blob has its own
+  file (`objects.blob.*`), followed by the hash of each 1 MiB chunk, so that a range can be verified alone. A shard of a
+  [striped](../docs/stripes.md) blob is a file too (`objects.shard.*`): its cells, the blob's chunk hashes, and a checksum of each cell.
+
+A removed durable object is overwritten with zeros about a second later. Its space is freed once half of its segment is removed, or
+sooner if the disk is [nearly full](../docs/storage.md#full-disks).
+
+On ext4, enable `large_dir` if one node may hold more than about 3 million shards and blobs of over 1 MiB. A full directory index counts as
+a full disk.
+
+### Caches
+
+A *durable* object is synced before it is acknowledged. A *cached* object, such as an intermediate, starts in memory, and is
+written without a sync when memory runs short or the node is idle. The disk cache evicts the least recently used objects, but
+never one that a step may still read.
+
+A quarter of the disk cache is evicted last. It holds small intermediates that would take several steps to recompute: blobs of up to
+4 KiB for each of those steps, and 1 MiB in all. A job of at least 64 steps puts each of them there on up to two nodes when it ends.
+
+A large input stays in memory while several steps read it, so that it is verified once. Other large inputs are read ahead of
+their step, and bypass the page cache.
+
+### Full disks
+
+A sixteenth of the file system, and at most 1 GiB, is the *reserve*. Only the logs, the tables and compaction use it. Objects, fragments,
+compiled code and the results that steps write to files never do, so a node whose disk is full of objects stays up.
+
+| operation | with full disks |
+| --- | --- |
+| Upload | It goes to other nodes. If fewer than three have space, it fails with `unavailable`. |
+| Download, job status and reports | They work, because a node reads from other nodes without writing a file. |
+| Deletion, release and expiry | They work and free space, unless they must first [restore lost objects](../docs/retention.md#limits). |
+| Steps | Their results stay in the memory cache. Once that is full, the steps go to other nodes. |
+| Step records | A node with less than half of its reserve free refuses new ones, and they go to other nodes. |
+
+If no worker has space, a job's `waiting_for` says so. After 15 s, the job whose live intermediates fill a worker fails with a
+message, which frees them for the other jobs. So does a step whose result fits on no worker, and a check whose result fits only on the
+step's executor. No such failure is memoized. The job waits longer if uploads, outputs or another program's files have taken the space:
+
+| what other data leaves of the file system | a job that lacks space |
+| --- | --- |
+| At least half | It fails after 15 s. |
+| Less than half | It waits at least 5 minutes for space, and then fails. Other jobs may wait with it. |
+| Less than one and a half reserves | It waits until space returns. |
+
+A step also waits for 5 minutes if a job with more live intermediates has taken the space. A result that is known to exceed every
+worker's whole file system fails at once.
+
+While less than one and a half reserves are free, for whatever reason, a node evicts its disk cache and compacts every segment of which
+an eighth is deleted. If another program takes the last byte of a disk that has nothing to evict or compact, the node is down until space returns.
+
+### Faults
+
+The store assumes that a 512-byte sector is written whole or not at all, that a write leaves other sectors intact, and that a
+successful sync is durable. Linux before 4.17 may not report a write error.
+
+| fault | result |
+| --- | --- |
+| Power loss | Everything synced survives. Cached objects may be lost, and a removal may be undone. |
+| Failed sync | The write fails. A retry writes the bytes again, because the kernel may have discarded them. |
+| Full disk | The store evicts at least half of its disk cache and retries, then refuses the object. Its [reserve](../docs/storage.md#full-disks) keeps the node up. |
+| Damaged log or table | The store reports data loss, and the control log or replication fetches the data again. |
+| Damaged inode | The file counts as lost. Its name is unusable until `fsck` has run, so the store calls its replacement `NAME~1`. It deletes the old file if `fsck` repairs it. |
+| Deleted segment file | The store writes no more to it, and copies or drops its objects. It notices within a second if that is its newest segment, and otherwise at the scrub. |
+| Deleted file of a table | The table notices within a second, and writes the file again from its open descriptor. A deleted log's commits fail until then. |
+| Deleted control log | Its commits fail until it is rewritten or the node restarts, so that the node acknowledges nothing that it would forget. |
+| Write beyond `RLIMIT_FSIZE` | The write fails, and the node keeps running. |
+| Damaged object | The store drops it when it is read, stored again or scrubbed, and a truncated file at the start, and replication replaces it. Wrong bytes are never returned. |
+
+Damage to the last commit before a power loss looks like an interrupted write. The log of object records detects it, with a second
+sync for each commit. For the other logs, the replicas on other nodes cover that case.

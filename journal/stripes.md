@@ -72,3 +72,71 @@ after a loss beyond the promises.
 - A striped blob of one chunk was decoded into a file, so a node with a full disk could not read it. It now stays in memory, like any small object.
 - The simulation with `--stripes` failed in 4 of 3,000 seeds before the fix of the record writes. Three had two failed disks or nodes among five, and four copies
   of each record. In the fourth, a job on nine nodes with two lost never managed to pack its outputs. That one is not explained.
+
+## The resulting design in detail
+
+### Choosing layouts
+
+A blob gets replicas despite the policy in these cases, and is striped later only with `--convert-existing true`:
+
+- Fewer than 16 voters are up and have space, counting at most four in a failure domain. So three named domains never suffice.
+- A holder fails during the upload, and no other node can take its shard.
+- The client does not declare the blob's size, and the threshold exceeds 16 MiB.
+
+### Writes
+
+The shards belong on the first 16 voters in the [order](replica-handoff.md#placement) of the blob's position, passing over any that would be
+the fifth in its failure domain. A stripe is *full* when 16 different shards are synced on such nodes. An upload is acknowledged only with a
+full stripe and five copies of its record, or else with three replicas. Later changes of the record also go to five nodes, but three suffice
+if no other accepts them.
+
+The receiving node encodes one *row* of 12 chunks at a time, and sends each holder its *cell* of 1 MiB. The last row is divided evenly.
+Before it sends a row, the node checks the parity against the data, so that faulty memory cannot store wrong parity. Each holder verifies its
+cells' checksums. The record is written once all shards are synced, and every holder then confirms its shard once more.
+
+The first node in the order is the blob's *home*. It keeps a plain copy in its disk cache, and the planner runs the blob's readers there.
+Clients send a blob to its home. If another node receives it, the home reads it from the shards afterwards. The cached copy never counts
+toward durability. Choose `--disk-cache` so that each node's share of a night's inputs fits.
+
+### Reads
+
+A reader asks the home first. If that has no cached copy, is an [outlier](../docs/scheduling.md#slow-nodes) or sends less than 10 MB/s, it reads the data shards, and verifies each chunk against the blob's hash as usual.
+A range read moves only the chunks that cover it. If a data shard is absent, damaged or much slower than the others, the reader decodes the row
+from any 12 cells. The readers of one blob form a [broadcast tree](transfers.md#transfers), so its shards are read about once.
+A home caches a blob again when a step reads it, unless the blob exceeds `--prefetch-budget`.
+
+### Repair
+
+After a node has changed, the holders of the records that name it check those stripes. Each node also checks its own stripes after a
+restart, after a neighbour's restart, and once a week. The first node that has a shard rebuilds the absent ones, from its cached copy or from 12
+shards, and sends them to their holders. So all nodes share the work for a replaced disk. Every rebuilt row is verified against the blob's hash.
+
+| Event | Reaction |
+| --- | --- |
+| A disk is lost, or a read or the scrub finds a damaged shard | The shard is rebuilt at once. |
+| One holder is down | Its shard is rebuilt on another node after 15 minutes, or at once if the holder is being removed. |
+| Two or more holders are down | Their shards are rebuilt after 60 s. |
+| Three or four are down, and there are too few other nodes | The blob also gets three replicas, until its stripe is full again. A check that finds them silent before they are marked down does that at once. |
+| A node joins, drains or returns | One shard of each affected blob moves. |
+| Drains or removals leave too few nodes or domains for a stripe | The affected blobs are converted to replicas before the node leaves. |
+| Five or more shards are absent | The blob counts in `missing_object_count`, unless a cached copy on its home or a pack restores it. |
+
+The two conversions in this table need 2.25 times the stripes' space in addition. To avoid them, run at least 20 nodes, in at least five failure domains
+if you name any. With exactly 16 usable nodes, a stripe stays degraded while one of them is down or full, and `ok-to-stop` says no.
+
+A stripe that lacks a shard counts in `under_replicated_object_count`, and one whose shard has to move in `misplaced_object_count`. Both delay
+`ok-to-stop`, and a node that is down is not removed while a stripe waits for its shard. The [confirmation of a repair](confirming-repairs.md#confirmed-repairs)
+covers all five copies of a record, but does not wait for shards, on which no proof of absence depends.
+
+### Drops
+
+A node drops a replica or a shard only after it has marked that part, and a full stripe or three replicas have then been read and verified.
+It confirms no part that it has marked. So one complete layout remains even if nodes disagree about the view or the direction of a
+conversion. A record is only a hint, and never justifies a drop. If a blob cannot be decoded, a draining node moves its shard unchanged.
+[Deletion and the sweep](../docs/retention.md#protocol) treat shards as they treat replicas.
+
+### Limits
+
+- A range read of a chunk whose shard is absent moves the chunk's whole row.
+- A range read takes one whole cell from the device, however short it is.
+- Dropping a part reads the whole remaining layout, so moving one shard reads the blob about 1.3 times.

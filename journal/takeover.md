@@ -79,10 +79,20 @@ The target is the detection time plus 1 s. Commit c591726b and its parent ran `a
 
 Four steps of 5 s, whose root is paused at 70%, took 1.90 and 1.82 times their fault-free time before, and 1.00, 0.96 and 0.98 times after.
 
-**The target is met on 16 nodes, and missed for a pause on 72, where nothing was gained.** The owner was replaced in each of those runs. The cause
-is not isolated. In one traced run on a loaded machine, record writes and the description's replicas ended 3 s after the log had marked the node down.
-So calls to or through that node probably wait for the transport's silence timeout, which is 5 s at that size and 0.9 s on 16 nodes. A next
-attempt should fail them when the node is marked down or unresponsive.
+**The target was met on 16 nodes, and missed for a pause on 72.** Calls to or through the paused node waited for the transport's silence timeout,
+which is 5 s at that size and 0.9 s on 16 nodes. Two changes followed. Detection took 1.0 to 1.2 s in every run.
+
+| 72 nodes, owner paused | no fault, s | paused, s |
+| --- | --- | --- |
+| 84dff27b, on an idle machine | 1.93, 1.77, 1.93 | 7.98, 7.48, 7.24, 9.26, 7.33, 9.27 |
+| d40194df there: pending calls fail or change their relay when the log marks the node down | 1.60, 1.67, 1.73 | 7.03, 6.97, 7.11, 7.09, 7.08, 7.01 |
+| Also, for one silence timeout, such a node counts as silent after 0.4 s; on a loaded machine, with other changes | 2.16 | 2.91, 3.33, 2.71 |
+
+The guess that pending calls were the whole cause was wrong. A trace showed `StoreReplicas` calls that began up to 0.4 s *after* the verdict, and then waited
+5 s. The short timeout ends again, since a cold link to a live node that is marked down may need seconds. These runs checked only the exit status.
+
+In the last series, the first job, without a fault, took 31 s. Forty readers of one shared input waited on a cycle of five forwarders until
+`FORWARDING_TIMEOUT`. The probable cause is readers that had joined the broadcast trees of two holders. That is not fixed.
 
 **The probes have no measured gain.** They gave no verdict in these runs, since the log was sooner, and have not run on a larger cluster.
 
@@ -106,3 +116,26 @@ a third of them with probes short enough to give false verdicts, one failed: two
 
 A successor of an owner writes its partition's computation records again, since it cannot tell which were acknowledged. Only the log detects the
 loss of a root, which takes 5 s on 1,000 nodes.
+
+## The resulting design in detail
+
+### Failures
+
+| event | response |
+| --- | --- |
+| A worker is unreachable, suspect or restarted. | Its steps are planned again. Lost intermediates are recomputed if they are still needed, and compared with their records. |
+| A worker reaches too few peers, but stays up because others need its replicas. | After about 10 s, it drops its steps and refuses new ones. Jobs that it coordinates wait until a link or a node returns. |
+| An input cannot be fetched. | The step is planned again. A stored object is restored from its [pack](../docs/storage.md#packs). |
+| A message between workers is lost. | The coordinator probes the silent worker, and forwards the values itself. |
+| A worker answers neither its coordinator nor a probe for about 1.2 s. | Its steps are planned again, even before it is marked down. A coordinator avoids at most a sixteenth of the nodes in this way, and waits longer after a mistake. |
+| The coordinator is marked down or restarts. | Workers keep executing for up to 30 s. Its successor adopts their steps, receives their reports again, and finds the rest in the records. The owners of a large job's partitions continue. |
+| The owner of a partition fails, or answers no probe. | Another node adopts that partition in the same way. After repeated losses, or under a budget, the job is resumed from its records instead. |
+| One step is lost with a third worker. | The run plans nothing for 2 s, and for twice as long after each further loss, up to 64 s. Assigned steps continue. |
+| Every worker has returned a step that it could not execute. | The step goes to each of them in turn. |
+| A job's coordinator fails or restarts for the third time. | The job waits for up to 1 s, and up to twice as long after each further failure, but at most 64 s. |
+
+The delays leave time for other jobs if a job crashes its nodes, provided that a supervisor restarts them. `waiting_for` shows a
+delay, and `cancel` ends such a job. No number of failures ends it, since a job beside the culprit has as many.
+
+Before it plans again, the coordinator *surveys* the nodes for the values that it needs, and borrows those that exist. They then stay
+live until they are read, so one fault rarely repeats a step more than once.

@@ -30,3 +30,17 @@ greedy ones got 1,232, 204 and 204, and a fourth still ran its graph.
 
 A job with more steps than its tenant's share waits while other tenants fill that coordinator. Admitting every tenant's
 first job would remove the bound on memory. The operator can cancel the other jobs.
+
+## The resulting design in detail
+
+### Shared limits
+
+A cluster holds 2,048 unfinished jobs. Each node coordinates jobs of 4 million steps in total, or as many as
+[its memory for a graph](../docs/isolation.md#memory) holds if that is fewer. A tenant's only job on a node may have more steps if it fits
+in that memory, unless another tenant is above its share there.
+Each node also keeps 1 GiB of request bodies in memory.
+
+Each tenant has a reserved *share* of these three capacities: half of the capacity divided by the number of tenants, and at
+most an eighth. The rest goes to whoever asks first. With five tenants, for example, each can always have 204 unfinished jobs,
+and one can have 1,232. A request beyond that gets HTTP status 429, and the client retries it. A new tenant gets its share even
+while a capacity is full. Quotas lower a tenant's limits further.

@@ -46,3 +46,40 @@ with its earlier rate was rejected: after a stall upstream, all descendants woul
 move to the source together. Instead a reader races its parent against its grandparent for a few
 chunks. Only the slow node's own child can win. All other readers then took 5.2 to 5.8 s, and a
 healthy chain sends about 6% more bytes for the lost races.
+
+That race needs about 11 chunks, so a slow forwarder of a shorter object still held its subtree: 15 to 30 s in a simulation in which its
+link needs 10 s for one copy. Now a waiting reader asks its grandparent, after 250 ms and then ever less often, whether it has the whole object. From
+then on the parent is hedged like any source, and the subtree finishes within 2 s.
+
+The first version made the slow node itself hedge. It alternated between two sources eight times, queued a copy on its link each time, and
+reported the object as missing after 130 s. The question now travels on the bulk lane, so its answer waits behind the reader's own data.
+A reader that slow also alternated between two holders, and missed an object of which its link carries a copy in 10 s. No hedge now returns to a source that was late.
+
+## A cycle of forwarders
+
+On 72 local nodes, 40 readers of a 2 MB object waited for 30 s on a cycle of five nodes. Each tree is acyclic, but each holder has its own,
+and a reader that hedges stays in the first while it joins a second. A test with two trees in opposite order waited until its calls timed out.
+
+- **One tree for each object** needs one node to plan it, which every read would wait for and which can fail.
+- **Ordering by node index** is free, but the trees are built in order of arrival, so half of their edges would be refused.
+- **Ordering by depth** was chosen. A download publishes one depth, a request carries the reader's, and a forwarder lets it wait only while
+  its own is lower. Every edge of one tree satisfies that, so a healthy broadcast sends the same messages. A download that waits for other
+  objects, for a permit or for the rest of its batch, publishes the greatest depth, which excludes cycles across objects too.
+
+A node that moved deeper into a second tree would detach its subtree. So once it has a position, it reads further holders directly.
+
+## The resulting design in detail
+
+### Transfers
+
+A node downloads an object once, however many steps need it, and verifies every byte on arrival. It tries the nodes that the caller
+suggests, then the holders in the record, and finally asks every node. A range read moves only the 1 MiB chunks that cover the range.
+A caller that knows only the hash learns the kind and the size from the source.
+
+A node requests chunks ahead of need only while fewer are outstanding than eight, plus those that arrived in the last 100 ms. So its transfers
+fill its link without a long queue, behind which its heartbeats would wait.
+
+When many nodes fetch one object, its source arranges them in a *broadcast tree*, in which each reader forwards chunks as they arrive.
+A reader waits only for a forwarder of a lower depth than its own, so the trees of several sources cannot form a cycle.
+A reader whose forwarder dies or is slow moves to another source, and its subtree stays attached. On links of 300 Mbit/s, sending 160 MiB to 16 nodes took 1.13 times
+as long as one copy ([the measurements](component-measurements.md#replication) of `examples/measure`).

@@ -47,3 +47,18 @@ step would then pay for its imports. Neither was built.
 
 The export cannot have a fixed name, since reserving one would invalidate modules that were valid. It is the first export instead. The limiter
 skips that memory, so the recorded usage is the same too. In one run of release builds, a NumPy step went from 88 ms to between 5 and 7 ms.
+
+## The resulting design in detail
+
+### Your own code on lazy arrays
+
+Results are booleans, integers or floats, and a masked element of a float result becomes NaN. A step fails, with the traceback and
+what the function printed, in these cases:
+
+- A result has another shape than was declared, or cannot be cast to its dtype within its kind. With `vectorize=True` the kinds may differ.
+- The cast changes a value other than by rounding it to a float or taking its truth value, or the result has a masked element and is no float.
+- A coordinate of the result differs from the template's.
+- A variable of a `Dataset` lacks a dimension that has several blocks, and differs between those blocks. Reading such a variable
+  therefore runs the function on all of them.
+
+An argument with masked elements or of dtype `longdouble` is refused.

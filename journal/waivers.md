@@ -49,15 +49,46 @@ A list has a sorted 6-byte fingerprint for each key. For 200,000 keys the log ge
 concurrently with the job's report; its effect on a settlement's latency was not measured.
 
 One object would not suffice. With three of seven disks lost, one list in 35 is lost too, so a year of nightly jobs would always lose some.
-The second copy is padded until its holders differ. Later changes of the members can still give both the same holders.
+Each copy ends with a nonce, and the second's is chosen so that its holders differ. Later changes of the members can still give both the same holders.
 
 Lists are read only by a job that charges a key in a lost range, and only for payments before the last loss. Fingerprints are uniform,
 so one lost segment of a large cluster needs about 11 KB of each list.
 
 Payments of earlier releases have no list, and are compared by procedure. Keeping the graph reader for them would have covered only
-15 nights. The list of a rejected settlement is not removed; a retry with equal keys stores the same objects.
+15 nights.
+
+The coordinator revokes the lists that no payment names once their job has ended, and the sweep collects them. Revoking at the rejection would
+be unsafe: an earlier proposal with the same list may have committed. The nonces derive from the job, because two jobs with equal keys would
+otherwise share their objects. A retry with equal keys still stores nothing new. A coordinator that stops first leaves its lists. Storing
+a list only after its settlement would avoid that, but a crash between the two would leave a payment without a list.
 
 ## The upgrade
 
 A pending provisional payment gets one search, and a refund of each key that was paid before, is unreachable or was lost. Refunding all
 of it would have been shorter, but a whole night's job is provisional after one change of the members.
+
+## The resulting design in detail
+
+### Unreachable records
+
+A key is charged only if it is known to be unpaid, so a finished job's price is final. A job must end with any majority of the nodes,
+and therefore *waives* a key whose claims are unreachable or lost. A waived execution is free, also for later jobs. It counts toward
+the job's budget and as a memo hit, and `usage` shows the sum. With fewer than three unrepaired failures, nothing is waived.
+
+| the key's claims | charged if |
+| --- | --- |
+| One of the three usual holders answers, and has missed no claim | it has no payment |
+| Otherwise | a [search](../docs/replication.md#reads) proves that no node has a payment |
+| All three holders were once lost | it has no payment, and is in no key list from before the loss |
+
+The control log lists each holder that has missed a claim, until that node is next marked down and repaired.
+
+Each payment has a *key list*, with 6 bytes for each key. A list of up to 4 KiB is in the control log. A larger one is stored as two objects
+with different holders, so it outlasts the loss of three disks. These objects are never removed, and count toward no tenant's quota.
+The sweep removes the list of a rejected settlement, unless its coordinator stops before the job ends.
+
+A payment without a readable list may include any key of its procedures, so their steps in the lost ranges are waived. That is permanent if
+an earlier release wrote the payment, if no node could store the list, or if both objects are lost.
+
+If the cost of an unpaid memo hit is unreachable, the job starts again, once, and executes that step. A cost that is still unknown
+is not charged.

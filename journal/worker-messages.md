@@ -24,6 +24,7 @@ with a run's duration. The builds also differ by unrelated changes, among them p
 with 100,000 requests and 41 to 68 new connections a node, surveyed values, and measured their processors. Their execution threads used 38
 to 51 s instead of 10 s, mostly in compiled WebAssembly, although at most 2% more steps executed.
 One run of 24bf3a71, which lacks changes 5 to 8, behaved alike and used 127 s. The third row packed nothing.
+The WebAssembly time was [copies of copies of slow steps](step-cost.md).
 
 | `audit`, 20,000 steps, 400 MB in 100 shards, 100 nodes | socket writes a node | load signals | `Deliver` | CPU s |
 | --- | --- | --- | --- | --- |

@@ -64,3 +64,24 @@ The last three remain above the release, which checked nothing there. Removing t
 ## Tests
 
 `python/tests/test_write_check.py` and `test_output_encodings.py`.
+
+## The resulting design in detail
+
+### The rules of the check
+
+Every write that includes a result is checked, in every mode and for every destination: the output decodes to the values and
+labels that you gave, and no other variable changes its labels. Otherwise it raises `InvalidInputError`, and the output is unchanged.
+
+- **Values.** A variable that the output already has keeps its dtype, fill value and packing. A value may be rounded to a narrower
+  float or to the step of `scale_factor`, and to an unscaled integer only if your `encoding` names that dtype. A missing integer needs a
+  `_FillValue`. No value may equal the fill value, except an integer whose own `encoding` names it, or lie outside a valid range
+  that only the output declares. Lossy filters are not checked, nor is NetCDF's default fill value, which applies without a `_FillValue`.
+- **Units.** `mode="a"` gives a variable that it replaces its new `units`. Any other write needs the stored units and calendar.
+  Numbers without `units` are taken to have the stored ones.
+- **Labels.** Coordinates and their bounds must equal the stored ones up to rounding, unless the write replaces every variable that has
+  them, also in child groups. That includes a scalar coordinate, such as `height`, and the parameters of a grid mapping.
+  The indexes of a `region` must always be equal.
+  With `mode="a-"`, coordinates that are no dimension may differ, and the store keeps its own.
+
+An append is also refused if the store already has one of its labels, or if the variables would then differ in their length.
+If labels repeat within the store or the new data, as the times of events do, it is refused only if the store has all of the new labels.

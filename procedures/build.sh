@@ -4,7 +4,8 @@
 # Builds every binary of the given packages (default: all) into modules/NAME.wasm. The bytes depend
 # on the sources, Cargo.lock and the rustc version, not on the location of the checkout.
 # With --check, compares with the committed modules instead of replacing them.
-# Requires `rustup target add wasm32-wasip1`.
+# Requires `rustup target add wasm32-wasip1`. The package `arrays` requires instead Rust 1.96 with
+# the target wasm32-unknown-unknown, and Debian's wasi-libc and clang-19.
 set -euo pipefail
 cd "$(dirname "$(realpath "$0")")"
 
@@ -35,19 +36,30 @@ done
 CARGO_ENCODED_RUSTFLAGS=$(IFS=$'\x1f' && echo "${flags[*]}")
 export CARGO_ENCODED_RUSTFLAGS
 
+# Prints the paths of the modules that a Cargo command builds.
+build_modules() {
+    cargo "$1" --release --target-dir target --message-format json-render-diagnostics "${@:2}" |
+        sed -n 's/.*"executable":"\([^"]*\.wasm\)".*/\1/p'
+}
+
+# The C library's exp, log and pow are faster than those of the target.
+build_kernels() {
+    CC=clang-19 AR=ar build_modules rustc --target wasm32-unknown-unknown --package arrays "$@" \
+        -- -Lnative=/usr/lib/wasm32-wasi -lstatic=c
+}
+
 # One package at a time, because Cargo unifies the features of packages that it builds together.
 for package in "${packages[@]}"; do
-    modules=$(
-        cargo build --release --target wasm32-wasip1 --target-dir target --package "$package" \
-            --message-format json-render-diagnostics |
-            sed -n 's/.*"executable":"\([^"]*\.wasm\)".*/\1/p'
-    )
+    if [ "$package" = arrays ]; then
+        modules="target/arrays_extended.wasm target/arrays.wasm"
+        cp "$(build_kernels --features extended)" target/arrays_extended.wasm
+        cp "$(build_kernels)" target/arrays.wasm
+        # The name of this custom section makes the hash of the kernels cover the extended module.
+        printf '\0\101\100%.64s' "$(sha256sum <target/arrays_extended.wasm)" >>target/arrays.wasm
+    else
+        modules=$(build_modules build --target wasm32-wasip1 --package "$package")
+    fi
     for module in $modules; do
-        if [ "$package" = arrays ]; then
-            # The hash also selects the Python package's rules, which this custom section numbers.
-            { cat "$module" && printf '\0\12\10revision5'; } >target/arrays.wasm
-            module=target/arrays.wasm
-        fi
         if $is_check; then
             cmp "$module" "modules/$(basename "$module")"
         else

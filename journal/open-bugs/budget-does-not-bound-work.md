@@ -22,3 +22,12 @@ The first alternative breaks the promise that a job stops at the first step that
 
 The instrumented code must call the host when it reaches its limit, so that the host can raise it from a lease of the job's coordinator.
 That changes the code of every loop and function, and needs a new protocol between nested runs and their job.
+
+## Further designs on paper
+
+Both bound only one worker's share, since a job's nested runs reach workers that its coordinator never contacts. Neither was built.
+
+| design | eight endless steps | a job that fits |
+| --- | --- | --- |
+| Start with equal shares, and repeat the steps that exceed theirs with larger ones, fewer at a time | Twice the budget. | Each step above its share runs again. |
+| Estimate the running steps' fuel from their CPU time, and preempt all but one once the sum exceeds the budget | 1.9 times the budget, if the estimate is exact. | Code that uses little fuel for its time is serialized. |

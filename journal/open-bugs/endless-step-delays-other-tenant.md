@@ -8,3 +8,7 @@ On one node both cannot hold: the two steps do not fit together, an execution ca
 is finite. A delay is the smaller harm. In a cluster, the waiting step [moves to another
 worker](../bugs/reserved-period-delays-step-in-cluster.md). It still waits if every worker with enough memory has such a period, or if it has
 awaited or returned a thunk, since another node could have to repeat that work.
+
+A fix needs a pause that frees memory. One design on paper protects the page of the execution's limit word, which compiled code reads at each
+fuel check, and waits in the signal handler while another thread moves the linear memory to a file. It was not built. [Weights](../weights.md) do
+not help, since they divide slots and not memory.

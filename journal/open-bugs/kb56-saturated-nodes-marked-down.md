@@ -16,5 +16,8 @@ That kernel had no `netem`, so no run had the long queue of a real link. No run 
 **Cause, by reading:** heartbeats have their own connection and thread, but share the link. A few lost retransmissions exceed the
 timeout of 0.8 s, which adapts only after a late reply, and at most fourfold.
 
-**Why it is open:** one failure in six runs cannot show that a change helps. A longer timeout would delay every real failover.
+**Test:** `follower_whose_heartbeats_wait_on_a_saturated_link_stays_up` leaves a follower's heartbeats 20 bytes a second of a simulated link. That
+models their wait in a queue, and not TCP's retransmissions.
+
+**Why it is open:** until its first late reply, such a node looks like a paused one, and a longer timeout would delay every real failover.
 Marking the urgent connections for low delay helps only where the queue honours that, and was not tried.

@@ -9,22 +9,19 @@ The independent tests saw these once, or found them by reading. Each needs a scr
 - Another program can change Zarr metadata or a shared chunk between a write's last check
   and its commit ([why](../bugs/concurrent-writes-revert-zarr-metadata.md)).
 - A reader that follows a commit's link while the writer removes its directory may read a fill value.
-- A write does not check the casts of Dask variables, or of `_Unsigned` values with a fill value. Nor does it check whether a `region`
-  or a parent group relabels stored variables. A user's own `xarray.concat` may round coordinates.
-- Zarr writes with `mode="r+"`, `region`, or deferred or distributed Dask variables keep the stored units without a check.
-- `decode_coords="all"` loses `grid_mapping` on output. `-o s3a://…` and `run -o -` create local directories.
+- A user's own `xarray.concat` may round coordinates.
 - xclim's `standardized_streamflow_index` once gave 8.21 instead of the local 7.42, possibly from an ill-conditioned fit. Of 1,560 random
   expressions, 16 differed from xarray's, apparently by rounding, infinities or time units. They were not traced.
-- A download is not synced before its rename.
-- Deleting an object whose record was lost answers `not_found` without a tombstone, so a pack can restore it later.
 - A restart drops the test of a doubted node that is down. Its earlier results are still reviewed.
-- A download replaces a file that has the ACL `group::---, mask::rw-` with one of mode 0660 and no ACL, so its group may write.
 - In a user's function, NaN becomes 0 as an integer, and so does a negative float as `uint8`. NumPy leaves both undefined.
 - After a rollback, a delayed deletion may take a later upload if the log has lost that deletion itself, or the uploaded tree's root
   ([why](../bugs/delayed-deletion-after-lost-epochs.md)).
 
 ## Hangs, refusals and costs
 
+- `hash_description` may hash up to 16 GiB on a runtime thread if at most 8,192 steps share a very long operation.
+- Under a monthly limit, a large job without a budget can be refused repeatedly while its tenant's other jobs keep paying. The refusal is retryable.
+- Local nodes that were paused for 90% of the time, or that shared a CPU with three busy processes, were not named as outliers on an overloaded machine.
 - With `execute_twice`, a job takes about 38 s instead of 15 s to fail on full disks. The cause is not isolated.
   `is_waiting_for_disk_space` counts a check's executor.
 - An arbitration does not repeat a third execution that was aborted.
@@ -45,7 +42,6 @@ The independent tests saw these once, or found them by reading. Each needs a scr
 - No budget covers a worker's queues for other coordinators' graphs, large awaits of several tenants or levels of a recursion, or
   the descriptions that retention and reviews decode ([details](../bugs/admitted-graph-exceeds-node-memory.md)).
 - The control log can fill a disk's reserve. A job whose step records fit on no three nodes has no `waiting_for`.
-- A streamed `to_zarr` with `_Unsigned` in its encoding raises `AttributeError`, because a lazy array has no `itemsize`.
 - The client of `e766293` reports `wait` against newer nodes as `unavailable`, instead of asking for an upgrade.
 - In a user's function, `np.concatenate` is not the `func` that `__array_function__` receives, so a duck array that compares them raises
   `TypeError`. `np.arange` as a class attribute binds `self`, and `np.ndarray.take` cannot be pickled.
@@ -77,3 +73,8 @@ fail; and churn and single cut links in clusters of over 128 nodes.
 - On 3f4bf0b9, 15 of 24 scenarios of `fault_history` timed out beside other work, at a load average of 200 to 400 on 32 cores. None had a
   wrong answer, and uploads took 1.5 to 3 s before any fault. All passed on 4df3fd46 on an otherwise idle machine.
 - Over 90 released jobs, six nodes grew to about 950 MB in all, with and without partitions, and had not levelled off.
+
+## Large losses and transfers
+
+- If three holders of a job's outputs become silent just before it ends, the first `wait` checks the outputs only once its node has noticed that.
+- A hedge does not cancel the reply that is queued on the reader's link. If the queued copies take over 15 s, the read times out, and a download answers `unavailable`.

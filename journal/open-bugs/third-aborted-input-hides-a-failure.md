@@ -12,3 +12,7 @@ both find the outcome and bound the uncharged work.
   That takes only an endless loop in a mapped procedure.
 - Ignoring the aborts that a known failure overrides was rejected without being built. The job's success and its price would depend on whether the failure
   or the third abort arrived first.
+- Counting only the aborts that precede the first failure in the graph's order would pass the expected failure, whose failed input is the
+  first. The same thunk with that input last would still be aborted. It was not built.
+- A job with a budget could run every input, since aborts count toward the budget. An endless mapped procedure would then use the whole
+  budget, and the error would name the budget instead of the step. It was not built.

@@ -24,6 +24,7 @@ from hashfold.errors import (
     StepFailedError,
     UnknownObjectsError,
 )
+from hashfold.estimates import estimate_graph
 from hashfold.graph import Graph, StrPath
 from hashfold.progress import ProgressBars, is_interactive
 from hashfold.read_ahead import MAX_BLOB_BYTES, ReadAhead
@@ -63,6 +64,9 @@ class Result:
         self._client._connection.download_object(self.hash, os.fspath(path))
 
 
+Priority = Literal["low", "normal", "high"]
+
+
 @dataclass(frozen=True)
 class JobStatus:
     state: Literal["pending", "running", "succeeded", "failed", "cancelled"]
@@ -74,6 +78,9 @@ class JobStatus:
     price: int
     is_price_provisional: bool
     label: str | None = None
+    priority: Priority = "normal"
+    # The hash of the tree of the files that the job carries.
+    attachments: str | None = None
 
     @classmethod
     def _from_record(cls, record: dict[str, Any]) -> Self:
@@ -183,8 +190,8 @@ class Client:
 
     Without `directory` or `endpoints`, and for `token` and `ca_certificate`, it reads the same
     environment variables as the `hashfold` command. Progress bars are shown by default in
-    terminals and notebooks. The attribute `default_label` labels the jobs that are given no
-    label, such as those of lazy arrays.
+    terminals and notebooks. The attributes `default_label` and `default_priority` apply to the jobs
+    that are given none, such as those of lazy arrays. Every job carries the files in `attachments`.
     """
 
     def __init__(
@@ -222,6 +229,8 @@ class Client:
         }
         self.shows_progress = is_interactive() if shows_progress is None else shows_progress
         self.default_label: str | None = None
+        self.default_priority: Priority = "normal"
+        self.attachments: list[str | Path] = []
         self.last_job: Job | None = None
         _open_clients.append(self)
 
@@ -281,14 +290,16 @@ class Client:
         budget: int | None,
         expire_after: timedelta | None,
         label: str | None,
+        priority: Priority | None,
     ) -> Job:
         label = self.default_label if label is None else label
-        options = (execute_twice, budget, expire_after, label)
+        priority = self.default_priority if priority is None else priority
+        options = (execute_twice, budget, expire_after, label, priority)
 
         def send_graph() -> tuple[str, dict[str, bytes]]:
-            uploaded = self._upload_graph(graph)
+            uploaded, paths = self._upload_graph(graph), list(map(str, self.attachments))
             with self._create_progress_bars() as bars:
-                return self._connection.submit_graph(uploaded, waits_for_end, options, bars)
+                return self._connection.submit_graph(uploaded, waits_for_end, options, paths, bars)
 
         try:
             encoded_report = send_graph()
@@ -309,13 +320,14 @@ class Client:
         budget: int | None = None,
         expire_after: timedelta | None = None,
         label: str | None = None,
+        priority: Priority | None = None,
     ) -> Job:
         """Uploads what the tenant lacks, and returns once the job is accepted.
 
         The job is released `expire_after` it finishes, and by default never. `hashfold jobs` and
-        the dashboard find it by `label`.
+        the dashboard find it by `label`. `priority` ranks it among the tenant's jobs.
         """
-        return self._start_job(graph, False, execute_twice, budget, expire_after, label)
+        return self._start_job(graph, False, execute_twice, budget, expire_after, label, priority)
 
     def run_graph(
         self,
@@ -325,20 +337,20 @@ class Client:
         budget: int | None = None,
         expire_after: timedelta | None = None,
         label: str | None = None,
+        priority: Priority | None = None,
     ) -> Job:
         """Like `submit_graph`, but returns once the job has ended."""
-        return self._start_job(graph, True, execute_twice, budget, expire_after, label)
+        return self._start_job(graph, True, execute_twice, budget, expire_after, label, priority)
 
     def estimate_price(self, graph: Graph) -> int:
-        """The price of the steps that would execute now. One of unknown cost counts as 1."""
-        estimate = json.loads(self._connection.estimate_graph(self._upload_graph(graph)))
-        return int(estimate["estimated_price"])
+        """The `price` of `hashfold.estimate_job`."""
+        return estimate_graph(graph, self).price
 
     def get_job(self, id: str) -> Job:
         return Job(self, id)
 
     def list_slow_nodes(self) -> dict[int, list[str]]:
-        """Maps each node that is much slower than its peers to "cpu", "disk" or "link"."""
+        """Maps each node that is much slower than its peers to "cpu", "disk", "link" or "host"."""
         status = json.loads(self._connection.get_cluster_status())
         return {int(index): resources for index, resources in status["slow_nodes"].items()}
 

@@ -1,5 +1,10 @@
 """The package's exceptions."""
 
+from typing import TYPE_CHECKING, Any
+
+if TYPE_CHECKING:
+    from hashfold.arrays.planning.failures import FailedCall
+
 
 class HashfoldError(Exception):
     """The base of all other exceptions."""
@@ -48,6 +53,30 @@ class StepError(HashfoldError):
 
 class StepFailedError(StepError):
     """The step, or one that it depends on, failed. `reason` includes its standard error."""
+
+    # Set if the cause is a call of a user's function on lazy arrays.
+    failed_call: "FailedCall | None" = None
+
+    def __reduce__(self) -> Any:
+        return type(self), self.args
+
+    def _get_failed_call(self) -> "FailedCall":
+        if self.failed_call is None:
+            raise InvalidInputError(f"the cause is no call of a function on lazy arrays: {self}")
+        return self.failed_call
+
+    @property
+    def slices(self) -> list[tuple[slice, ...]]:
+        """For each array that the failed function got, its part of the whole argument."""
+        return self._get_failed_call().slices
+
+    def load_inputs(self) -> list[Any]:
+        """Downloads those arrays, and nothing else."""
+        return self._get_failed_call().load_inputs()
+
+    def rerun_locally(self) -> Any:
+        """Calls the failed function on them in this process, where a debugger can follow it."""
+        return self._get_failed_call().rerun_locally()
 
 
 class FailedWriteCheckError(StepFailedError, InvalidInputError):

@@ -1,5 +1,6 @@
 """Builds graphs. A graph is held as the lines of a graph file, which the Rust client parses."""
 
+import copy
 import json
 import os
 from collections.abc import Iterable, Mapping, Sequence
@@ -70,6 +71,8 @@ class Graph:
         self._definitions: dict[str, str] = {}
         self._output_names: set[str] = set()
         self._blobs: dict[str, tuple[Node, bytes]] = {}
+        # The sizes of remote files that a graph for an estimate names by placeholder hashes.
+        self._unsent_sizes: dict[str, int] = {}
         self._file_versions: dict[str, str] = {}
         # Of the files whose versions do not show every change.
         self._expected_hashes: dict[str, str] = {}
@@ -213,6 +216,12 @@ class Graph:
 
     def mark_output(self, *steps: Node) -> None:
         self._output_names.update(map(self._encode_node, steps))
+
+    def _copy_with_outputs(self, steps: Iterable[Node]) -> "Graph":
+        graph = copy.copy(self)
+        graph._output_names = set()
+        graph.mark_output(*steps)
+        return graph
 
     def write_file(self, path: StrPath) -> None:
         """Writes a graph file for `hashfold run`, and the added bytes under `PATH.blobs`.

@@ -22,6 +22,18 @@ def wait_for_cache_expiry() -> None:
     time.sleep(DIRECTORY_CACHE_SECONDS)
 
 
+@contextlib.contextmanager
+def reserve_port() -> Iterator[int]:
+    """Yields a port that Linux assigns to no other socket meanwhile.
+
+    The socket does not listen, so a server that names the port and sets `SO_REUSEADDR` can.
+    """
+    with socket.socket() as reservation:
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        reservation.bind(("127.0.0.1", 0))
+        yield reservation.getsockname()[1]
+
+
 def wait_until_listening(server: subprocess.Popen[bytes], port: int) -> None:
     deadline = time.monotonic() + START_TIMEOUT_SECONDS
     while server.poll() is None and time.monotonic() < deadline:
@@ -36,15 +48,13 @@ def wait_until_listening(server: subprocess.Popen[bytes], port: int) -> None:
 def serve_bucket(root: Path) -> Iterator[tuple[str, Path]]:
     """Yields the endpoint, and the directory of `s3://bucket`."""
     (root / "bucket").mkdir()
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        port = listener.getsockname()[1]
-    options = [
-        f"--addr=127.0.0.1:{port}",
-        "--auth-key=test,test",
-        f"--dir-cache-time={DIRECTORY_CACHE_SECONDS}s",
-        "--config=",
-    ]
-    with subprocess.Popen(["rclone", "serve", "s3", root, *options]) as process:
+    options = ["--auth-key=test,test", f"--dir-cache-time={DIRECTORY_CACHE_SECONDS}s", "--config="]
+    with (
+        reserve_port() as port,
+        subprocess.Popen(
+            ["rclone", "serve", "s3", root, f"--addr=127.0.0.1:{port}", *options]
+        ) as process,
+    ):
         try:
             wait_until_listening(process, port)
             yield f"http://127.0.0.1:{port}", root / "bucket"
@@ -57,9 +67,8 @@ def serve_conditional_bucket(root: Path) -> Iterator[dict[str, Any]]:
     """Yields the options of s3fs for `s3://bucket` on SeaweedFS."""
     services = ("master", "volume", "filer", "s3")
     names = [f"{service}.port{suffix}" for service in services for suffix in ("", ".grpc")]
-    with contextlib.ExitStack() as stack:
-        listeners = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in names]
-        ports = {name: item.getsockname()[1] for name, item in zip(names, listeners, strict=True)}
+    reservations = contextlib.ExitStack()
+    ports = {name: reservations.enter_context(reserve_port()) for name in names}
     credentials = [{"accessKey": "test", "secretKey": "test"}]
     identity = {"name": "test", "credentials": credentials, "actions": ["Admin"]}
     (root / "s3.json").write_text(json.dumps({"identities": [identity]}))
@@ -76,6 +85,7 @@ def serve_conditional_bucket(root: Path) -> Iterator[dict[str, Any]]:
     options: dict[str, Any] = {"endpoint_url": f"http://127.0.0.1:{ports['s3.port']}"}
     options |= {"key": "test", "secret": "test", "client_kwargs": {"region_name": "us-east-1"}}
     with (
+        reservations,
         (root / "server.log").open("wb") as log,
         subprocess.Popen(command, cwd=root, stdout=log, stderr=log) as process,
     ):

@@ -1,7 +1,10 @@
 """A captured function is identified by exactly what it uses, and behaves like the original."""
 
 import contextlib
+import dataclasses
+import enum
 import functools
+import logging
 import os
 import runpy
 import subprocess
@@ -9,10 +12,11 @@ import sys
 import threading
 import types
 from pathlib import Path
-from typing import Any
+from typing import Any, ClassVar, NamedTuple
 
 import hashfold
 import numpy as np
+import pandas as pd
 import pytest
 from hashfold.functions.capture import write_script
 
@@ -122,10 +126,6 @@ CYCLE.append(CYCLE)
 call_count = 0
 
 
-class Model:
-    def predict_value(self) -> None: ...
-
-
 def count_calls() -> None:
     global call_count
     call_count += 1
@@ -142,8 +142,6 @@ def import_helpers() -> Any:
     [
         (lambda: LOCK, "function -> LOCK: it is of type lock"),
         (lambda: GENERATOR.random(), "GENERATOR: it is of type Generator"),
-        (lambda: Model(), "Model: it is a class"),
-        (Model().predict_value, "of type method"),
         (lambda: CYCLE, "contains itself"),
         (lambda: globals()["LOCK"], "calls globals"),
         (functools.partial(print, file=LOCK), "function -> file"),
@@ -274,3 +272,99 @@ def test_own_module_with_a_standard_name_is_refused_before_its_import(
     monkeypatch.syspath_prepend(tmp_path)
     with pytest.raises(hashfold.UnsupportedOperationError, match="imports 'colorsys'"):
         write_script(import_own_module, "function")
+
+
+LOGGER = logging.getLogger("audit")
+
+
+class RangeError(ValueError): ...
+
+
+class Side(enum.IntEnum):
+    BELOW = -1
+    ABOVE = 1
+
+    def flip_side(self) -> "Side":
+        return Side(-self.value)
+
+
+class Limits(NamedTuple):
+    low: float
+    high: float = 9
+
+    def compute_width(self) -> float:
+        return self.high - self.low
+
+
+class Model:
+    __slots__ = ("__dict__", "__offset")
+
+    def set_offset(self, offset: float) -> None:
+        object.__setattr__(self, "_Model__offset", offset)
+
+    def predict_value(self, x: float) -> float:
+        return x + self.__offset  # type: ignore[attr-defined, no-any-return]
+
+
+@dataclasses.dataclass(frozen=True)
+class ThresholdModel(Model):
+    FACTOR: ClassVar[int] = 2
+    limits: Limits
+    side: Side = Side.ABOVE
+    terms: list[int] = dataclasses.field(default_factory=list)
+
+    def __post_init__(self) -> None:
+        self.set_offset(100)
+
+    @functools.cached_property
+    def width(self) -> float:
+        return self.limits.compute_width()
+
+    @classmethod
+    def create_default(cls) -> "ThresholdModel":
+        return cls(Limits(1))
+
+    def predict_value(self, x: float) -> float:
+        LOGGER.debug("x=%s", x)
+        if x > self.limits.high:
+            raise RangeError(x)
+        return super().predict_value(x) * self.side.flip_side() * self.FACTOR + self.width
+
+
+@functools.lru_cache(maxsize=4)
+def compute_factorial(n: int) -> int:
+    return n * compute_factorial(n - 1) if n else 1
+
+
+def test_classes_and_instances_are_captured_by_value(monkeypatch: pytest.MonkeyPatch) -> None:
+    model = ThresholdModel(Limits(2, 5), Side.BELOW, [3])
+    model.set_offset(7)
+    monkeypatch.setattr(ThresholdModel, "FACTOR", 3)
+    predict_value = model.predict_value
+
+    def use_classes() -> Any:
+        try:
+            return predict_value(6)
+        except RangeError:
+            default = ThresholdModel.create_default()
+            is_equal = dataclasses.replace(model) == model
+            return predict_value(1), default.predict_value(2), is_equal, compute_factorial(5)
+
+    assert run_script(use_classes) == use_classes()
+
+
+def test_data_frame_is_captured_by_value() -> None:
+    columns = {
+        "text": ["a", None],
+        "mixed": pd.Series(["a", "b"], dtype=object),
+        "kind": pd.Categorical(["b", None], ["c", "b"], ordered=True),
+        "count": pd.array([1, None], "Int16"),
+        "time": pd.to_datetime(["2000", None]),
+    }
+    days = pd.date_range("2000", periods=2, name="day")
+    for index in (pd.RangeIndex(3, 5), days, pd.MultiIndex.from_arrays([days, ["x", "x"]])):
+        frame, variables = pd.DataFrame(columns).set_axis(index), dict[str, Any]()
+        exec(write_script(frame, "frame"), variables)
+        pd.testing.assert_frame_equal(variables["root"], frame)
+    with pytest.raises(hashfold.UnsupportedOperationError, match="DatetimeArray"):
+        write_script(pd.DataFrame({"time": days.tz_localize("UTC")}), "frame")

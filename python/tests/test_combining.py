@@ -63,7 +63,7 @@ def test_equal_bytes_with_another_scale_factor_differ(tmp_path: Path) -> None:
 
 
 def test_rewritten_file_is_compared_again(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr("hashfold.arrays.versions.MIN_FILE_AGE_SECONDS", 0)
+    monkeypatch.setattr("hashfold.arrays.input.versions.MIN_FILE_AGE_SECONDS", 0)
     for gain, dims in ((1.0, ()), (3.0, ("time",))):
         parts = create_part([0], gain=1.0), create_part([1], gain=gain)
         assert open_parts(tmp_path, *parts).gain.dims == dims

@@ -15,8 +15,8 @@ import hashfold
 import numpy as np
 import pytest
 import xarray as xr
-from hashfold.arrays import rechunking
 from hashfold.arrays.array import LazyArray
+from hashfold.arrays.expressions import rechunking
 from support import PLAIN_OPTIONS
 
 pytestmark = [pytest.mark.usefixtures("cluster"), pytest.mark.filterwarnings("ignore")]
@@ -29,11 +29,12 @@ BINARY_FUNCTIONS: list[Any] = [
     *(getattr(operator, name) for name in ("add", "sub", "mul", "truediv", "floordiv", "mod")),
     *(getattr(operator, name) for name in ("lt", "le", "eq", "ne", "gt", "ge")),
     *(np.minimum, np.maximum, np.fmin, np.fmax, np.hypot, np.arctan2),
-    *(np.logical_and, np.logical_or, np.logical_xor),
+    *(getattr(operator, name) for name in ("and_", "or_", "xor", "lshift", "rshift")),
+    *(np.fmod, np.logical_and, np.logical_or, np.logical_xor),
 ]
 UNARY_NAMES = """absolute arccos arcsin arctan ceil cos deg2rad degrees exp fabs floor isfinite
     isinf isnan log log10 logical_not negative positive rad2deg rint sign sin sqrt square tan tanh
-    trunc""".split()  # noqa: SIM905
+    trunc arccosh arcsinh arctanh invert""".split()  # noqa: SIM905
 REDUCTION_NAMES = ["sum", "mean", "min", "max", "std", "var", "count", "any", "all", "median"]
 
 # Draws its parameters from the generator, and only looks at the array's metadata.

@@ -12,7 +12,7 @@ import netCDF4
 import numpy as np
 import pytest
 import xarray as xr
-from hashfold.arrays import xarray_hooks
+from hashfold.arrays.compat import xarray_hooks
 from hashfold.functions import mapping
 from support import PLAIN_OPTIONS, write_and_open
 
@@ -229,7 +229,7 @@ def test_groups_and_scans_keep_the_requested_blocks(
     operation: Any,
     expected: Any,
 ) -> None:
-    monkeypatch.setattr("hashfold.arrays.rechunking.LINE_BLOCK_ELEMENTS", 5)
+    monkeypatch.setattr("hashfold.arrays.expressions.rechunking.LINE_BLOCK_ELEMENTS", 5)
     monkeypatch.setattr(xarray_hooks, "map_blocks", lambda _, item, *args: item.chunks)
     times = xr.date_range("2000", periods=12, freq="MS")
     array = open_copy(tmp_path, xr.DataArray(np.arange(12.0), {"time": times}))
@@ -271,9 +271,20 @@ def test_objects_of_a_built_graph_are_not_executed_again(
 def test_map_blocks_gets_the_requested_blocks(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, operation: Any, block_length: int
 ) -> None:
-    monkeypatch.setattr("hashfold.arrays.blocks.MAX_BLOCK_RESULTS", 20)
+    monkeypatch.setattr("hashfold.arrays.expressions.blocks.MAX_BLOCK_RESULTS", 20)
     monkeypatch.setattr(xarray_hooks, "map_blocks", lambda _, item, *args: item.chunks)
     array = write_and_open(tmp_path / "data.nc", np.zeros((36, 4, 2))).chunk(x0=block_length)
     [lengths] = operation(array).map_blocks(abs)
     # A shift moves the boundaries, as it does with Dask.
     assert lengths in ([(36,)] if block_length == -1 else [(12, 12, 12), (13, 12, 11)])
+
+
+def test_recurrence_holds_a_bounded_number_of_origins(tmp_path: Path) -> None:
+    values = np.arange(1200.0).reshape(600, 2)
+    array = write_and_open(tmp_path / "values.nc", values).data
+    state: Any = 0
+    expected: Any = 0
+    for index, row in enumerate(values):
+        state, expected = state * 0.9 + array[index], expected * 0.9 + row
+    assert len(state.expression.origins) <= 256
+    np.testing.assert_array_equal(state.compute(), expected)

@@ -16,9 +16,9 @@ import numpy as np
 import pytest
 import xarray as xr
 import zarr
-from hashfold.arrays import netcdf
-from hashfold.arrays.listing import find_local_entry
-from hashfold.arrays.versions import is_version_final
+from hashfold.arrays.input import netcdf
+from hashfold.arrays.input.listing import find_local_entry
+from hashfold.arrays.input.versions import is_version_final
 from support import create_dataset
 from zarr.codecs import BloscCodec, BytesCodec, Crc32cCodec, GzipCodec, TransposeCodec, ZstdCodec
 
@@ -168,7 +168,7 @@ def test_chunk_deleted_after_opening_is_an_error(tmp_path: Path) -> None:
 
 
 @pytest.mark.parametrize(
-    "options", [{"compressors": numcodecs.BZ2()}, {"filters": numcodecs.Delta("f4")}]
+    "options", [{"compressors": numcodecs.BZ2()}, {"filters": numcodecs.Delta("f4", "f8")}]
 )
 def test_unsupported_zarr_codec_is_an_error(tmp_path: Path, options: dict[str, Any]) -> None:
     write_zarr(tmp_path, 2, create_field(), **options)
@@ -367,7 +367,7 @@ def test_metadata_is_cached_until_the_file_changes(
         expected.to_netcdf(tmp_path / "data.nc", format=file_format)
         xr.testing.assert_equal(hashfold.open_dataset(tmp_path / "data.nc").compute(), expected)
     assert hashfold.open_dataset(tmp_path / "data.nc", decode_times=False).time.dtype.kind == "i"
-    monkeypatch.delattr("hashfold.arrays.dataset.open_netcdf")
+    monkeypatch.delattr("hashfold.arrays.input.dataset.open_netcdf")
     xr.testing.assert_equal(hashfold.open_dataset(tmp_path / "data.nc").compute(), expected)
 
 
@@ -375,7 +375,7 @@ def test_metadata_is_cached_until_the_file_changes(
 def test_hash_is_cached_only_for_an_old_unchanged_file(
     tmp_path: Path, min_age_seconds: int, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr("hashfold.arrays.versions.MIN_FILE_AGE_SECONDS", min_age_seconds)
+    monkeypatch.setattr("hashfold.arrays.input.versions.MIN_FILE_AGE_SECONDS", min_age_seconds)
     hashed_counts = []
     check_versions = hashfold.Graph._check_file_versions
 
@@ -401,7 +401,7 @@ def test_hash_is_cached_only_for_an_old_unchanged_file(
 def test_write_through_an_earlier_mapping_changes_a_final_version(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr("hashfold.arrays.versions.MIN_FILE_AGE_SECONDS", 0.05)
+    monkeypatch.setattr("hashfold.arrays.input.versions.MIN_FILE_AGE_SECONDS", 0.05)
     path = tmp_path / "data"
     path.write_bytes(b"0")
     with path.open("r+b") as stream, mmap.mmap(stream.fileno(), 0) as mapping:
@@ -428,11 +428,11 @@ def test_many_files_are_indexed_by_other_processes(
     expected = create_dataset(8)
     for day in range(8):
         expected.isel(time=[day]).to_netcdf(tmp_path / f"{day}.nc")
-    monkeypatch.setattr("hashfold.arrays.dataset.MIN_PARALLEL_FILE_COUNT", 4)
-    monkeypatch.setattr("hashfold.arrays.indexing.MIN_FILES_PER_PROCESS", 1)
-    monkeypatch.setattr("hashfold.arrays.indexing.count_cores", lambda: 2)
+    monkeypatch.setattr("hashfold.arrays.input.dataset.MIN_PARALLEL_FILE_COUNT", 4)
+    monkeypatch.setattr("hashfold.arrays.input.indexing.MIN_FILES_PER_PROCESS", 1)
+    monkeypatch.setattr("hashfold.arrays.input.indexing.count_cores", lambda: 2)
     open_netcdf = Mock(wraps=netcdf.open_netcdf)
-    monkeypatch.setattr("hashfold.arrays.dataset.open_netcdf", open_netcdf)
+    monkeypatch.setattr("hashfold.arrays.input.dataset.open_netcdf", open_netcdf)
     xr.testing.assert_equal(hashfold.open_dataset(tmp_path / "*.nc").compute(), expected)
     assert open_netcdf.call_count == 1
 

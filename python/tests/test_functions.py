@@ -4,20 +4,26 @@ The tests of Python functions install the runtime in `XDG_DATA_HOME` if it is ab
 """
 
 import functools
+import importlib
 import os
 import subprocess
 import sys
+import traceback
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
+import dask.array
 import hashfold
+import numba
 import numpy as np
 import pytest
+import scipy.ndimage
 import scipy.signal
+import scipy.special
 import xarray as xr
-from hashfold.arrays import rechunking
 from hashfold.arrays.array import LazyArray
+from hashfold.arrays.expressions import rechunking
 from numeric_cases import COUNT, FAILING_FUNCTIONS, FUNCTIONS
 from scipy.stats import linregress
 from support import REPOSITORY, count_executions, create_dataset, write_and_open
@@ -187,8 +193,14 @@ def test_blocks_have_the_dates_of_a_model_calendar(tmp_path: Path) -> None:
     eager.to_netcdf(tmp_path / "tas.nc")
     lazy = hashfold.open_dataset(tmp_path / "tas.nc", chunks={"lat": 4}).tas
     xr.testing.assert_equal(lazy.map_blocks(add_days, template=lazy).compute(), add_days(eager.tas))
-    with pytest.raises(hashfold.StepFailedError, match="ModelDate"):
-        lazy.map_blocks(lambda block: block.differentiate("time"), template=lazy).compute()
+
+    def use_calendar(block: xr.DataArray) -> xr.DataArray:
+        months = block.astype("f8").groupby("time.month")
+        anomaly = (months - months.mean()).drop_vars("month").differentiate("time", 1, "D")
+        return anomaly + block.sel(time="2000-02").resample(time="10D").max().min("time")
+
+    actual = lazy.map_blocks(use_calendar, template=lazy.astype("f8")).compute()
+    xr.testing.assert_allclose(actual, use_calendar(eager.tas))
 
 
 @needs_runtime
@@ -312,7 +324,7 @@ def test_missing_runtime_names_the_command(
 ) -> None:
     monkeypatch.setenv("XDG_DATA_HOME", str(tmp_path))
     with pytest.raises(hashfold.HashfoldError, match="python -m hashfold install-runtime"):
-        hashfold.build_graph(apply_function(np.arcsinh, arrays[0]))
+        hashfold.build_graph(apply_function(np.spacing, arrays[0]))
 
 
 def test_module_reads_and_writes_raw_blocks(arrays: Arrays) -> None:
@@ -407,3 +419,279 @@ print(map_blocks(abs, DataArray([-1])).item())
 """
     output = subprocess.check_output([sys.executable, "-c", script], text=True)
     assert output.split() == ["CallResult", "1"]
+
+
+PACKAGE_FILES = {
+    "__init__.py": "from .model import Model",
+    "offset.txt": "100",
+    "model.py": """
+import pathlib, threading, numba
+LOCK, FACTOR = threading.Lock(), 2
+@numba.njit
+def scale(x): return x * 3
+class Model:
+    def predict_values(self, values):
+        with LOCK:
+            offset = float(pathlib.Path(__file__).with_name("offset.txt").read_text())
+        return scale(values) * FACTOR + offset + self.bias
+""",
+}
+
+
+@needs_runtime
+def test_own_package_runs_with_its_files_and_settings(
+    arrays: Arrays, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    (tmp_path / "auditlib").mkdir()
+    for name, text in PACKAGE_FILES.items():
+        (tmp_path / "auditlib" / name).write_text(text)
+    monkeypatch.setattr(sys, "path", [*sys.path])
+    hashfold.use_packages(tmp_path / "auditlib")
+    package = __import__("auditlib")
+    model = package.Model()
+    model.bias, package.model.FACTOR = 0.5, 4
+    for offset in (100, 200):
+        (tmp_path / "auditlib/offset.txt").write_text(str(offset))
+        result = apply_function(model.predict_values, arrays[0], output_dtypes=[float])
+        xr.testing.assert_allclose(result.compute(), arrays[1] * 12 + offset + 0.5)
+    for requirement in ("absent-package", "./absent", "pint==0.0.1", "numpy", "h5py"):
+        with pytest.raises(hashfold.HashfoldError, match=requirement.split("=")[0]):
+            hashfold.use_packages(requirement)
+
+
+SETTINGS_MODULE = """
+import dataclasses, enum, numpy
+class Mode(enum.Enum):
+    LOW, HIGH = 1, 2
+@dataclasses.dataclass
+class Config:
+    scale: float = 1
+class Model:
+    gain = 1
+CONFIG, OVERRIDE, MODE, TRANSFORM, HOOKS = Config(), None, Mode.LOW, numpy.sin, {"first": abs}
+def get_settings(values, config=CONFIG):
+    override = OVERRIDE.scale if OVERRIDE else 0
+    hook = HOOKS.get("last", abs)
+    is_high = MODE is Mode.HIGH
+    return numpy.array([config.scale, override, is_high, Model.gain, TRANSFORM(0), hook(1)])
+"""
+
+
+@needs_runtime
+def test_own_package_keeps_settings_in_objects(
+    arrays: Arrays, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    (tmp_path / "settingslib.py").write_text(SETTINGS_MODULE)
+    monkeypatch.setattr(sys, "path", [*sys.path])
+    hashfold.use_packages(tmp_path / "settingslib.py")
+    package: Any = __import__("settingslib")
+    package.CONFIG.scale, package.OVERRIDE, package.MODE = 3, package.Config(5), package.Mode.HIGH
+    package.Model.gain, package.TRANSFORM = 7, np.cos
+    package.HOOKS["last"] = lambda value: value + 8
+    values = arrays[0][:6, 0, 0].chunk(-1)
+    result = apply_function(package.get_settings, values, output_dtypes=[float])
+    assert result.values.tolist() == [3, 5, 1, 7, 1, 9]
+
+
+TABLE_MODULE = """
+import collections, contextvars, datetime, functools, logging, pathlib, re, typing, uuid
+import numpy, pandas
+from os import environ
+from random import random
+from numpy.random import normal
+RUN_ID, IMPORT_TIME = uuid.uuid4(), datetime.datetime.now(datetime.UTC)
+class Opaque:
+    def __getstate__(self):
+        return None
+OPAQUE_ITEMS = [Opaque()]
+@functools.singledispatch
+def get_zero(value):
+    return 0
+def get_identity(values):
+    return numpy.array([RUN_ID.int % 10**9, IMPORT_TIME.microsecond, get_zero(1)])
+TABLE = pandas.DataFrame({"scale": [1.0], "name": ["a"], "kind": pandas.Categorical(["b"])})
+KEY, DIRECTORY, START = "/a", pathlib.Path(__file__).parent, datetime.date(2000, 1, 1)
+LOGGER, PATTERN, MISSING = logging.getLogger(__name__), re.compile("a"), object()
+OPTIONS, FACTORS, GENERATOR = {"offset": 100}, [1], numpy.random.default_rng(0)
+CONTEXT, Item = contextvars.ContextVar("context"), typing.TypeVar("Item")
+class Point(typing.NamedTuple):
+    x: int = 0
+class Model:
+    weights = pandas.Series([1], pandas.date_range("2000", periods=1))
+@functools.cache
+def get_offset():
+    return OPTIONS.get("offset", 0)
+def get_settings(values, factors=FACTORS, default=MISSING):
+    assert default is MISSING and DIRECTORY.joinpath("tablelib.py").exists()
+    return numpy.array([TABLE.scale[0], len(KEY), START.day, Model.weights.sum(), get_offset()])
+"""
+
+
+@pytest.fixture
+def table_package(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[Any]:
+    (tmp_path / "tablelib.py").write_text(TABLE_MODULE)
+    monkeypatch.setattr(sys, "path", [*sys.path])
+    hashfold.use_packages(tmp_path / "tablelib.py")
+    yield __import__("tablelib")
+    del sys.modules["tablelib"]
+
+
+@needs_runtime
+def test_own_package_keeps_changed_settings_of_other_types(
+    arrays: Arrays, table_package: Any
+) -> None:
+    package = table_package
+    package.TABLE.loc[0, "scale"] = 3
+    package.KEY, package.START = "/group", package.START.replace(day=9)
+    package.Model.weights *= 4
+    del package.OPTIONS["offset"]
+    values = xr.ones_like(arrays[0][:5, 0, 0]).chunk(-1)
+    result = apply_function(package.get_settings, values, output_dtypes=[float])
+    assert result.values.tolist() == [3, 6, 9, 4, 0]
+
+
+@needs_runtime
+def test_own_package_keeps_values_that_differ_at_each_import(
+    arrays: Arrays, table_package: Any
+) -> None:
+    expected = table_package.get_identity(None).tolist()
+    values = xr.ones_like(arrays[0][:3, 0, 0]).chunk(-1)
+    result = apply_function(table_package.get_identity, values, output_dtypes=[float])
+    assert result.values.tolist() == expected
+
+
+@needs_runtime
+@pytest.mark.xfail(
+    raises=hashfold.UnsupportedOperationError,
+    strict=True,
+    reason="each import has another state",
+)
+def test_own_package_may_have_an_unused_generator_without_a_seed(
+    arrays: Arrays, table_package: Any
+) -> None:
+    Path(table_package.__file__).write_text(TABLE_MODULE.replace("default_rng(0)", "default_rng()"))
+    importlib.reload(table_package)
+    apply_function(table_package.get_settings, arrays[0], output_dtypes=[float])
+
+
+@needs_runtime
+@pytest.mark.parametrize(
+    ("statement", "name"),
+    [
+        ("DIRECTORY /= 'other'", "DIRECTORY"),
+        ("GENERATOR.random()", "GENERATOR"),
+        ("FACTORS.append(2)", "get_settings"),
+        ("get_zero.register(int, abs)", "get_zero"),
+        ("OPAQUE_ITEMS[0].scale = numpy.random.default_rng(0)", "OPAQUE_ITEMS"),
+        ("(DIRECTORY / 'tablelib.py').write_text(edited_source)", "get_offset"),
+    ],
+)
+def test_changed_setting_that_cannot_be_copied_is_refused(
+    arrays: Arrays, table_package: Any, statement: str, name: str
+) -> None:
+    edited_source = TABLE_MODULE.replace('"offset", 0', '"offset", 10')
+    exec(statement.replace("edited_source", repr(edited_source)), vars(table_package))
+    with pytest.raises(hashfold.UnsupportedOperationError, match=f"tablelib -> {name}"):
+        apply_function(table_package.get_settings, arrays[0], output_dtypes=[float])
+
+
+@needs_runtime
+def test_scalar_overflow_in_a_compiled_function_fails(arrays: Arrays) -> None:
+    @numba.njit
+    def add_elements(values: Any) -> Any:
+        total = 0
+        for value in values:
+            total += value
+        return total
+
+    values = xr.full_like(arrays[0][:3, 0, 0], 200, "u1")
+    options = {"input_core_dims": [["time"]], "vectorize": True, "output_dtypes": [int]}
+    assert apply_function(add_elements, values.astype(int), **options).values == 600
+    with pytest.raises(hashfold.StepFailedError, match="convert its arguments to int64"):
+        apply_function(add_elements, values, **options).compute()
+
+
+@needs_runtime
+def test_installed_package_is_mounted_without_a_call(arrays: Arrays) -> None:
+    import boltons.statsutils
+
+    def compute_trimean(values: Any) -> Any:
+        return boltons.statsutils.Stats(values.tolist()).trimean
+
+    options = {"input_core_dims": [["time"]], "vectorize": True, "output_dtypes": [float]}
+    actual, expected = (apply_function(compute_trimean, item[:, 0], **options) for item in arrays)
+    xr.testing.assert_allclose(actual.compute(), expected)
+
+
+@needs_runtime
+def test_compiled_functions_run_in_the_sandbox(arrays: Arrays) -> None:
+    halve = numba.vectorize(["float32(float32)"])(lambda x: x / 2)  # type: ignore[no-untyped-call]
+    double = numba.njit(lambda x: x * 2)
+    actual, expected = (
+        scipy.special.gammainc(290.0, apply_function(lambda x: double(halve(x)), item))
+        for item in arrays
+    )
+    xr.testing.assert_allclose(actual.compute(), expected, 1e-4)
+
+
+@needs_runtime
+@pytest.mark.parametrize("boundary", ["none", "reflect", {0: "periodic", 2: 7}])
+def test_block_functions_agree_with_dask(arrays: Arrays, boundary: Any) -> None:
+    def apply_functions(array: Any) -> Any:
+        options = {"depth": {0: 2, 2: 1}, "boundary": boundary, "size": (5, 1, 3)}
+        array = dask.array.map_overlap(scipy.ndimage.maximum_filter, array, **options)
+        array = array.map_blocks(lambda x, y, z: x - x.min() + y * z, array[0], 2, dtype="f4")
+        return dask.array.map_blocks(lambda x: x.max(0), array, drop_axis=0, dtype="f4").compute()
+
+    actual, expected = (item.chunk(time=50, lat=-1, lon=15).data for item in arrays)
+    np.testing.assert_array_equal(apply_functions(actual), apply_functions(expected), strict=True)
+
+
+@needs_runtime
+def test_ranks_and_splines_agree_with_xarray(arrays: Arrays) -> None:
+    operations: list[Callable[[Any], Any]] = [
+        lambda array: array.round().where(array < 300).rank("time", pct=True),
+        lambda array: array.astype("i2").rank("lon"),
+        lambda array: array.interp(lon=[5, 100], method="cubic"),
+        lambda array: array[:, 0, :2].where(array[:, 0, 0] < 300).interpolate_na("time", "pchip"),
+    ]
+    for operation in operations:
+        actual, expected = map(operation, arrays)
+        xr.testing.assert_allclose(actual.compute(), expected)
+
+
+@needs_runtime
+def test_memory_option_limits_a_function(arrays: Arrays) -> None:
+    def apply_allocation() -> Any:
+        def allocate_memory(values: Any) -> Any:
+            return values + len([np.empty(1_100_000_000, "u1") for _ in "ab"])
+
+        return apply_function(allocate_memory, arrays[0][0, 0], output_dtypes=["f4"])
+
+    with pytest.raises(hashfold.StepFailedError, match="memory"):
+        apply_allocation().compute()
+    with hashfold.set_options(memory="3GiB"):
+        result = apply_allocation()
+    xr.testing.assert_equal(result.compute(), arrays[1][0, 0] + 2)
+
+
+@needs_runtime
+def test_failed_call_is_repeated_locally(cluster: hashfold.Client, arrays: Arrays) -> None:
+    maximum = float(arrays[1].max())
+
+    def check_range(values: Any, weights: Any) -> Any:
+        if values.max() >= maximum:
+            raise OverflowError("too warm")
+        return values * weights
+
+    weights = xr.DataArray(WEIGHTS, dims="lon")
+    result = apply_function(check_range, arrays[0], weights, output_dtypes=[float]).mean()
+    with pytest.raises(hashfold.StepFailedError) as failure:
+        result.compute()
+    block = arrays[1].values[failure.value.slices[0]]
+    assert block.max() == maximum and block.size < arrays[1].size
+    np.testing.assert_array_equal(failure.value.load_inputs()[0], block)
+    with pytest.raises(OverflowError) as local_failure:
+        failure.value.rerun_locally()
+    frame = traceback.extract_tb(local_failure.tb)[-1]
+    assert (frame.filename, frame.line) == (__file__, 'raise OverflowError("too warm")')

@@ -124,6 +124,18 @@ def test_released_job_gives_up_its_input(cluster: hashfold.Client, tmp_path: Pat
     assert cluster.delete_objects([input_hash]) == {input_hash: "deleted"}
 
 
+def test_job_has_its_priority_or_the_default_of_its_client(
+    cluster: hashfold.Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    graph, toolbox = create_graph()
+    graph.add_step(toolbox, args=["echo", "priority"])
+    monkeypatch.setattr(cluster, "default_priority", "low")
+    assert cluster.run_graph(graph).get_status().priority == "low"
+    assert cluster.run_graph(graph, priority="high").get_status().priority == "high"
+    with pytest.raises(ValueError, match="expected low, normal or high"):
+        cluster.run_graph(graph, priority="urgent")  # type: ignore[arg-type]
+
+
 def test_input_that_a_release_removes_before_the_submission_is_sent_again(
     cluster: hashfold.Client, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

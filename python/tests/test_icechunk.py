@@ -1,7 +1,11 @@
 """Icechunk transactions and concurrent exports, on a server that enforces conditional writes."""
 
 import datetime
+import json
 import shutil
+import signal
+import subprocess
+import sys
 import threading
 import uuid
 from collections.abc import Iterator
@@ -16,7 +20,7 @@ import numpy as np
 import pytest
 import xarray as xr
 import zarr
-from hashfold.arrays import icechunk_session
+from hashfold.arrays.input import icechunk_session
 from hashfold.arrays.output import export, icechunk_output
 from icechunk.xarray import to_icechunk
 from s3_servers import serve_bucket, serve_conditional_bucket
@@ -166,6 +170,40 @@ def test_conflicting_writers_give_one_whole_commit_and_one_error(
     (EAGER.isel(time=times) + winner).to_zarr(tmp_path / "expected", **options)
     xr.testing.assert_equal(open_main(repository), xr.open_zarr(tmp_path / "expected"))
     xr.testing.assert_equal(reader, EAGER.isel(time=slice(4)))
+
+
+DOUBLING_WRITER_SOURCE = """
+import json, signal, sys, hashfold, icechunk
+directory, url, options, mode, is_killed = json.loads(sys.argv[1])
+if is_killed:
+    icechunk.Session.commit = lambda *_, **__: signal.raise_signal(signal.SIGKILL)
+with hashfold.Client(directory):
+    dataset = hashfold.open_dataset(url, storage_options=options)
+    (dataset * 2).to_zarr(url, mode=mode, storage_options=options)
+"""
+
+
+@pytest.mark.parametrize("mode", ["w", "r+"])
+def test_killed_writer_leaves_the_earlier_version_and_its_repetition_commits_once(
+    cluster: hashfold.LocalCluster,
+    repository: icechunk.Repository,
+    url: str,
+    storage_options: dict[str, Any],
+    lazy: xr.Dataset,
+    mode: str,
+) -> None:
+    def run_writer(is_killed: bool) -> int:
+        arguments = json.dumps([str(cluster.directory), url, storage_options, mode, is_killed])
+        command = [sys.executable, "-c", DOUBLING_WRITER_SOURCE, arguments]
+        return subprocess.run(command, check=False).returncode
+
+    commit_write(repository, lazy)
+    commit_count = len(list(repository.ancestry(branch="main")))
+    assert run_writer(is_killed=True) == -signal.SIGKILL
+    xr.testing.assert_equal(open_main(repository), EAGER)
+    assert run_writer(is_killed=False) == 0
+    xr.testing.assert_equal(open_main(repository), EAGER * 2)
+    assert len(list(repository.ancestry(branch="main"))) == commit_count + 1
 
 
 def test_concurrent_regions_that_share_a_chunk_are_all_committed(

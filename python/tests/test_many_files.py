@@ -9,8 +9,9 @@ import hashfold
 import numpy as np
 import pytest
 import xarray as xr
-from hashfold.arrays import dataset, listing, planner, recipes, series, versions
+from hashfold.arrays.input import dataset, listing, series, versions
 from hashfold.arrays.output import zarr_output
+from hashfold.arrays.planning import planner, recipes
 from support import create_dataset
 
 pytestmark = pytest.mark.usefixtures("cluster")

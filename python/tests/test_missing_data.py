@@ -12,7 +12,7 @@ import numpy as np
 import pytest
 import xarray as xr
 import zarr
-from hashfold.arrays import versions
+from hashfold.arrays.input import versions
 from numpy import float32, int8, int16, nan
 from support import write_and_open
 
@@ -190,7 +190,7 @@ def test_write_through_a_mapping_is_noticed(
     if is_in_memory:
         if not Path("/dev/shm").is_dir():
             pytest.skip("there is no tmpfs at /dev/shm")
-        monkeypatch.setattr("hashfold.arrays.versions.MIN_FILE_AGE_SECONDS", 0)
+        monkeypatch.setattr("hashfold.arrays.input.versions.MIN_FILE_AGE_SECONDS", 0)
     with tempfile.TemporaryDirectory(dir="/dev/shm" if is_in_memory else tmp_path) as directory:
         attributes = {"scale_factor": 0.25}
         path = write_netcdf(

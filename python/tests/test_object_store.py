@@ -15,7 +15,7 @@ import pytest
 import s3fs
 import xarray as xr
 from hashfold import _native
-from hashfold.arrays import remote
+from hashfold.arrays.input import remote
 from hashfold.arrays.output import export
 from s3_servers import serve_bucket, wait_for_cache_expiry
 from support import create_dataset

@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 import scipy.sparse
 import xarray as xr
-from hashfold.arrays import blocks, rechunking
+from hashfold.arrays.expressions import blocks, rechunking
 from support import assert_agreement, create_dataset, write_and_open
 
 pytestmark = [
@@ -127,12 +127,11 @@ ROUNDED_OPERATIONS: dict[str, Callable[[Any], Any]] = {
     "cumulative": lambda data: data.tas.cumulative("lon").sum(),
 }
 REFUSED_OPERATIONS: dict[str, Callable[[Any], Any]] = {
-    "cubic interpolation": lambda array: array.interp(lat=[0.5], method="cubic"),
-    "Fourier transform": lambda array: np.fft.fft(array.data),
+    "eigenvalues": lambda array: np.linalg.eigvals(array.data),
     "conversion": np.asarray,
-    "unknown ufunc": np.arccosh,
+    "unknown ufunc": np.spacing,
     "quantile method": lambda array: array.quantile(0.5, method="nearest"),
-    "complex numbers": lambda array: array * 1j,
+    "complex numbers": lambda array: np.sqrt(array * 1j),
 }
 
 

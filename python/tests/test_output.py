@@ -20,8 +20,8 @@ import numpy as np
 import pytest
 import xarray as xr
 from hashfold import _native
-from hashfold.arrays import planner
 from hashfold.arrays.output import staged_files, zarr_output
+from hashfold.arrays.planning import planner
 from xarray.backends.writers import save_mfdataset
 from zarr.storage import FsspecStore, ZipStore
 

@@ -315,3 +315,15 @@ def test_zarr_variable_keeps_units_that_a_write_does_not_outdate(tmp_path: Path)
     stored = load_output(tmp_path, "zarr")
     assert (stored.tas.units, stored.x.units) == ("K", "m")
     xr.testing.assert_equal(stored.tas, data.tas.compute())
+
+
+@pytest.mark.parametrize("zarr_format", [2, 3])
+def test_streamed_write_supports_unsigned(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, zarr_format: int
+) -> None:
+    monkeypatch.setattr(zarr_output, "MIN_STREAMED_BYTES", 0)
+    data = open_values(tmp_path, [1, 200, np.nan])
+    data.tas.encoding = {"dtype": "int8", "_Unsigned": "true", "_FillValue": -1}
+    write_output(data, tmp_path, "zarr", zarr_format=zarr_format)
+    write_output(data, tmp_path, "zarr", append_dim="x")
+    np.testing.assert_array_equal(load_output(tmp_path, "zarr").tas, [1, 200, np.nan] * 2)

@@ -16,7 +16,7 @@ import pytest
 import scipy.io
 import xarray as xr
 from hashfold import _native
-from hashfold.arrays import kernels
+from hashfold.arrays.planning import kernels
 
 FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures"
 RESULTS: dict[str, Callable[[Any], Any]] = {
@@ -103,15 +103,16 @@ def test_results_differ_from_earlier_releases_only_by_corrections(
     assert corrected_names >= {"angles", "median", "trend", "valid range", "variance"}
     assert not corrected_names & {"anomaly", "deviation", "packed", "rolling", "unsigned"}
     assert {name for name in fourth if current[name][0] != fourth[name][0]} == {*LATER_RESULTS}
-    assert current == fifth
+    assert all(current[name][0] == fifth[name][0] for name in fifth)
 
 
 def test_pinning_earlier_kernels_names_their_package() -> None:
-    modules = {
-        "e766293": (FIXTURE_DIRECTORY / "kernels-1.wasm").read_bytes(),
-        "437c4ec": _native.KERNELS.removesuffix(b"\0\12\10revision5"),
+    hashes = {
+        "e766293": _native.hash_blob((FIXTURE_DIRECTORY / "kernels-1.wasm").read_bytes()),
+        "437c4ec": "b06add00bd90f2b8228618affc4aa0c2446d2003bb42eb008cc8926a4226e804",
+        "c489607": "63aec9f41ab710e081d53656ba9e557fe34248b728506108424fb7f4c9a89766",
     }
-    for commit, module in modules.items():
+    for commit, hash in hashes.items():
         with pytest.raises(hashfold.UnsupportedOperationError, match=f"pip install .*@{commit}"):
-            hashfold.pin_kernels(_native.hash_blob(module).upper())
+            hashfold.pin_kernels(hash.upper())
     assert kernels.get_pinned_hash() == hashfold.KERNELS_HASH

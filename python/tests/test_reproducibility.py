@@ -10,8 +10,8 @@ import numpy as np
 import pytest
 import xarray as xr
 from hashfold import _native
-from hashfold.arrays import kernels
-from hashfold.arrays.planner import MERGE_FAN_IN
+from hashfold.arrays.planning import kernels
+from hashfold.arrays.planning.planner import MERGE_FAN_IN
 from support import REPOSITORY, count_executions, create_dataset, write_and_open
 
 pytestmark = pytest.mark.usefixtures("cluster")

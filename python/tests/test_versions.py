@@ -17,8 +17,8 @@ import pytest
 import xarray as xr
 from fsspec.implementations.memory import MemoryFileSystem
 from hashfold import _native
-from hashfold.arrays import listing, versions, zarr_store
-from hashfold.arrays.storage import StoredFile
+from hashfold.arrays.expressions.storage import StoredFile
+from hashfold.arrays.input import listing, versions, zarr_store
 from hashfold.cluster import find_executable
 
 pytestmark = [pytest.mark.usefixtures("cluster"), pytest.mark.filterwarnings("ignore")]
@@ -119,7 +119,7 @@ def write_shard(store: str, values: list[int]) -> None:
 def test_index_of_replaced_shard_is_not_used(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, scheme: str
 ) -> None:
-    monkeypatch.setattr("hashfold.arrays.remote.is_version_final", lambda _: True)
+    monkeypatch.setattr("hashfold.arrays.input.remote.is_version_final", lambda _: True)
     monkeypatch.setattr(versions, "is_version_final", lambda _: True)
     store = f"{scheme}{tmp_path}/store"
     write_shard(store, [1, 2, 3, 4, 0, 0])
@@ -202,6 +202,25 @@ def test_read_only_mount_proves_no_version(
     monkeypatch.setattr(os, "fsync", synced_descriptors.append)
     assert versions.is_version_final(StoredFile(str(tmp_path / "a"), 0, "")) == is_final
     assert bool(synced_descriptors) == is_final
+
+
+@pytest.mark.parametrize(
+    ("device_offset", "inode", "is_final"), [(0, 12, True), (2, 12, False), (0, 2 << 32, False)]
+)
+def test_overlay_proves_no_version_of_a_layer_on_another_file_system(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, device_offset: int, inode: int, is_final: bool
+) -> None:
+    """Such a layer, which may be an image, has another device, or with `xino` larger inodes."""
+    (tmp_path / "a").touch()
+    device = tmp_path.stat().st_dev + device_offset
+    status = SimpleNamespace(st_dev=device, st_ino=inode, st_ctime=0)
+    monkeypatch.setattr(versions, "_verdicts_by_device", {})
+    monkeypatch.setattr(versions, "is_overlay", versions.is_overlay.__wrapped__)
+    monkeypatch.setattr(versions, "describe_mount", lambda _: ["overlay", "overlay", "rw"])
+    monkeypatch.setattr(versions, "probe_mapped_writes", lambda _: True)
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "fstat", lambda _: status)
+        assert versions.is_version_final(StoredFile(str(tmp_path / "a"), 0, "")) == is_final
 
 
 def test_errors_of_opening_are_hashfold_errors(tmp_path: Path) -> None:

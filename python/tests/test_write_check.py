@@ -9,7 +9,7 @@ import hashfold
 import numpy as np
 import pytest
 import xarray as xr
-from hashfold.arrays import series
+from hashfold.arrays.input import series
 from hashfold.arrays.output import round_trip, zarr_output
 from numpy import inf, nan
 from test_output_encodings import ENGINES, assign_units, load_output, open_values, write_output

@@ -1,8 +1,8 @@
-"""Runs a script for each open bug that the README lists, and expects it to show the bug.
+"""Runs a script for each open bug in `docs/known-issues.md`, and expects it to show the bug.
 
 A script starts real nodes. It exits with 1 if its bug shows, with 0 if the product is right, and
 with 2 if its set-up failed. `--control` leaves its trigger out. When a bug is fixed, delete its
-script and its line in the README, and add an ordinary test.
+script and its row on that page, and add an ordinary test.
 """
 
 import contextlib
@@ -75,6 +75,6 @@ def test_import_error_is_not_a_shown_bug(tmp_path: Path) -> None:
         test_bug_is_absent(path, tmp_path)
 
 
-def test_readme_names_every_script() -> None:
-    readme = (REPOSITORY / "README.md").read_text()
-    assert [path.stem for path in list_scripts() if f"`{path.stem}`" not in readme] == []
+def test_known_issues_page_names_every_script() -> None:
+    page = (REPOSITORY / "docs/known-issues.md").read_text()
+    assert [path.stem for path in list_scripts() if f"`{path.stem}`" not in page] == []

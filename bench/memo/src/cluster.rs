@@ -36,7 +36,6 @@ pub struct Cluster {
 pub struct NodeStatus {
     pub index: u32,
     pub pid: Option<i32>,
-    pub data_directory: PathBuf,
     #[serde(default)]
     pub is_leader: bool,
 }
@@ -57,10 +56,14 @@ impl Cluster {
         self.directory.as_ref().context("this command needs --cluster")
     }
 
+    pub fn open_directory(&self) -> Result<ClusterDirectory> {
+        Ok(ClusterDirectory::open(self.get_directory()?)?)
+    }
+
     fn read_credential(&self, name: &str) -> Result<String> {
         let directory = match &self.credentials {
             Some(path) => CredentialsDirectory(path.clone()),
-            None => ClusterDirectory::open(self.get_directory()?)?.get_credentials(),
+            None => self.open_directory()?.get_credentials(),
         };
         Ok(directory.read_file(name)?)
     }

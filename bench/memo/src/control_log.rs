@@ -6,7 +6,7 @@ use crate::cluster::{Cluster, start_node_transport};
 use crate::keys::{derive_key, derive_result};
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use hashfold_client::Client;
+use hashfold_client::{Client, LocalNode};
 use hashfold_control::{
     Attachment, Bootstrap, Command, Control, ControlError, ControlOptions, Coverage, EndState,
     JobEnd, JobSpec, NodeDescriptor,
@@ -73,17 +73,20 @@ async fn start_node(
     Ok(Control::start(options, disk, transport, tasks.clone()).await?)
 }
 
-async fn start_nodes(directories: &[PathBuf], tasks: &Tasks) -> Result<Vec<Control>> {
-    let credentials = Credentials::generate()?;
-    let listeners = directories.iter().map(|_| TcpListener::bind("127.0.0.1:0"));
-    let listeners: Vec<_> = listeners.collect::<Result<_, _>>()?;
+/// Each of `members` is a node's index, its listener and its store's directory.
+async fn start_nodes(
+    credentials: Credentials,
+    members: Vec<(NodeIndex, TcpListener, PathBuf)>,
+    tasks: &Tasks,
+) -> Result<Vec<Control>> {
     let mut peers = Vec::new();
-    for (index, listener) in (0..).zip(&listeners) {
-        peers.push((index, listener.local_addr()?.to_string()));
+    for (index, listener, _) in &members {
+        peers.push((*index, listener.local_addr()?.to_string()));
     }
     let mut nodes = Vec::new();
-    for ((peer, listener), directory) in peers.iter().cloned().zip(listeners).zip(directories) {
-        let node = start_node(credentials.clone(), peer, listener, peers.clone(), directory, tasks);
+    for (peer, (_, listener, directory)) in peers.iter().cloned().zip(members) {
+        let node =
+            start_node(credentials.clone(), peer, listener, peers.clone(), &directory, tasks);
         nodes.push(node.await?);
     }
     for node in &nodes {
@@ -160,14 +163,23 @@ fn run_with_tasks(measure: impl AsyncFnOnce(&Tasks) -> Result<Value>) -> Result<
 }
 
 pub fn load_cluster(cluster: &Cluster, key_count: u64) -> Result<Value> {
-    let nodes = cluster.list_nodes()?;
+    let (directory, credentials) = (cluster.open_directory()?, cluster.read_credentials()?);
+    directory.validate_endpoints()?;
     cluster.run_command(&["cluster", "down"])?;
-    let directories: Vec<_> = nodes.iter().map(|node| node.data_directory.join("store")).collect();
+    // A log at another address has no vote until a majority at the recorded ones commits its move.
+    let mut members = Vec::new();
+    for &LocalNode { index, peer_port, .. } in &directory.nodes {
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, peer_port))
+            .with_context(|| format!("cannot bind port {peer_port} of node {index}"))?;
+        members.push((index, listener, directory.get_data_directory(index).join("store")));
+    }
+    let first_store = members.first().context("the cluster has no nodes")?.2.clone();
     run_with_tasks(async |tasks| {
-        let rate = publish_keys(&start_nodes(&directories, tasks).await?, key_count).await?;
+        let nodes = start_nodes(credentials, members, tasks).await?;
+        let rate = publish_keys(&nodes, key_count).await?;
         Ok(json!({
             "publications_per_second": rate.round(),
-            "bytes_per_publication": measure_directory_bytes(&directories[0])? / key_count.max(1),
+            "bytes_per_publication": measure_directory_bytes(&first_store)? / key_count.max(1),
         }))
     })
 }
@@ -175,10 +187,14 @@ pub fn load_cluster(cluster: &Cluster, key_count: u64) -> Result<Value> {
 pub fn measure_commits(node_count: u32, key_count: u64, work_directory: &Path) -> Result<Value> {
     ensure!(node_count > 0, "node_count is 0, expected at least 1");
     let parent = tempfile::tempdir_in(work_directory)?;
-    let directories: Vec<_> =
-        (0..node_count).map(|node| parent.path().join(node.to_string())).collect();
+    let mut members = Vec::new();
+    for index in 0..node_count {
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
+        members.push((index, listener, parent.path().join(index.to_string())));
+    }
     run_with_tasks(async |tasks| {
-        measure_rates(&start_nodes(&directories, tasks).await?, 0, JOB_COUNT, key_count).await
+        let nodes = start_nodes(Credentials::generate()?, members, tasks).await?;
+        measure_rates(&nodes, 0, JOB_COUNT, key_count).await
     })
 }
 

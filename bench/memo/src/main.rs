@@ -1,4 +1,4 @@
-//! The memo table benchmark. `docs/scaling.md` has the commands and the results.
+//! The memo table benchmark. `journal/earlier-scaling.md` has the commands and the results.
 
 mod cluster;
 mod control_log;

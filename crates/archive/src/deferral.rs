@@ -21,6 +21,8 @@ const FIXED_DURATION: Duration = Duration::from_millis(250);
 /// Asking every packer about its objects takes this long for each node of a busy cluster.
 const SURVEY_DURATION_PER_NODE: Duration = Duration::from_millis(5);
 const MAX_SURVEY_DURATION: Duration = Duration::from_secs(2);
+/// One node locates all objects and lists them for their packers, which took 9 s for a million.
+const SURVEY_DURATION_PER_OBJECT: Duration = Duration::from_micros(9);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PackingEstimate {
@@ -60,14 +62,20 @@ fn estimate_duration(size_bytes: u64, bytes_per_second: u64) -> Duration {
     FIXED_DURATION + Duration::from_secs_f64(size_bytes as f64 / bytes_per_second as f64)
 }
 
+fn estimate_listing_duration(object_count: usize) -> Duration {
+    SURVEY_DURATION_PER_OBJECT.saturating_mul(object_count.try_into().unwrap_or(u32::MAX))
+}
+
 impl State {
     /// Whether one node should pack `size_bytes` at once.
     pub fn is_packing_immediate(&self, size_bytes: u64) -> bool {
         size_bytes <= self.options.scale.max_immediate_packing_bytes as u64
     }
 
-    pub fn estimate_survey_duration(&self) -> Duration {
-        MAX_SURVEY_DURATION.min(SURVEY_DURATION_PER_NODE * self.get_view().members().len() as u32)
+    pub fn estimate_survey_duration(&self, object_count: usize) -> Duration {
+        let node_count = self.get_view().members().len() as u32;
+        MAX_SURVEY_DURATION.min(SURVEY_DURATION_PER_NODE * node_count)
+            + estimate_listing_duration(object_count)
     }
 
     /// Fails with `Deferred` if `object_count` objects like the median of `unpacked_sizes` are too many
@@ -78,10 +86,13 @@ impl State {
         let unpacked_bytes = median_bytes.saturating_mul(object_count as u64);
         let node_bytes =
             unpacked_bytes / self.get_view().members().len().clamp(1, object_count) as u64;
-        if self.is_packing_immediate(node_bytes) {
+        let is_listing_slow =
+            median_bytes > 0 && estimate_listing_duration(object_count) > FIXED_DURATION;
+        if self.is_packing_immediate(node_bytes) && !is_listing_slow {
             return Ok(());
         }
-        let duration = self.estimate_packing(node_bytes).duration + self.estimate_survey_duration();
+        let duration = self.estimate_packing(node_bytes).duration
+            + self.estimate_survey_duration(object_count);
         Err(ArchiveError::Deferred(PackingEstimate { unpacked_bytes, duration }))
     }
 

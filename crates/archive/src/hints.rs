@@ -16,7 +16,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 /// Fewer bytes cost less to pack again than to look up.
-pub const MIN_HINTED_BYTES: u64 = 256 << 10;
+const MIN_HINTED_BYTES: u64 = 256 << 10;
+/// Likewise for one object, since in a large cluster each hint is a message of its own.
+const MIN_HINTED_OBJECT_BYTES: u64 = 16 << 10;
 const HINT_COPY_COUNT: usize = 2;
 const HINT_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -26,6 +28,21 @@ pub struct PackHint {
     pub packs: Vec<(Hash, usize)>,
     pub extent: Option<Extent>,
     pub renewed_at_ms: u64,
+}
+
+impl PackHint {
+    /// The index record of its object.
+    pub fn into_record(self) -> IndexRecord {
+        IndexRecord::for_object(self.packs.into_iter().map(|(pack, _)| pack).collect(), self.extent)
+    }
+}
+
+/// The hashes of those of `inputs` that are worth a hint.
+pub fn select_hinted_hashes(inputs: &[Input]) -> Vec<Hash> {
+    let is_hinted = |input: &&Input| input.length >= MIN_HINTED_OBJECT_BYTES;
+    let size_bytes = inputs.iter().filter(is_hinted).map(|i| i.length).fold(0, u64::saturating_add);
+    let hashes = inputs.iter().filter(is_hinted).map(Input::hash);
+    if size_bytes >= MIN_HINTED_BYTES { hashes.collect() } else { Vec::new() }
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -93,7 +110,10 @@ impl State {
     /// Adds the newest hint of each of `inputs` to this node's index, with no known holder of a
     /// pack that is new to it. Returns whether there was any.
     pub async fn adopt_hints(&self, inputs: &[Input]) -> Result<bool> {
-        let groups = self.group_by_hint_node(inputs.iter().map(Input::hash), |hash| *hash);
+        let groups = self.group_by_hint_node(select_hinted_hashes(inputs), |hash| *hash);
+        if groups.is_empty() {
+            return Ok(false);
+        }
         let requests = groups.iter().map(|(node, hashes)| (*node, ReadHints(hashes.clone())));
         let replies = self.call_nodes(Vec::from_iter(requests), HINT_TIMEOUT).await;
         let mut hints = Vec::new();
@@ -115,10 +135,7 @@ impl State {
         statuses.retain(|pack, _| !known.contains_key(pack));
         let mut records: BTreeMap<Hash, IndexRecord> =
             statuses.into_iter().map(|(pack, status)| (pack, IndexRecord::Pack(status))).collect();
-        for (hash, PackHint { packs, extent, .. }) in hints {
-            let packs = packs.into_iter().map(|(pack, _)| pack).collect();
-            records.insert(hash, IndexRecord::for_object(packs, extent));
-        }
+        records.extend(hints.into_iter().map(|(hash, hint)| (hash, hint.into_record())));
         let has_hints = !records.is_empty();
         self.pack_index.write_records(records.into_iter()).map(|()| has_hints)
     }

@@ -14,8 +14,10 @@ mod expiry;
 mod fragments;
 mod hints;
 mod manifest;
+mod object_scan;
 mod pack_index;
 mod packer;
+mod pooling;
 mod protect;
 mod reading;
 mod refill;
@@ -24,7 +26,6 @@ mod requirement;
 mod restore;
 mod scrub;
 mod state;
-mod survey;
 mod transfer;
 
 pub use background::PauseGuard;
@@ -141,9 +142,10 @@ impl Archive {
         transfer::register_handlers(&state);
         reading::register_handlers(&state);
         hints::register_handlers(&state);
+        pooling::register_handlers(&state);
         protect::register_handlers(&state);
         restore::register_handlers(&state);
-        survey::register_handlers(&state);
+        object_scan::register_handlers(&state);
         refill::start_tasks(&state);
         state.tasks.spawn(state.clone().run_expiry());
         state.tasks.spawn(state.clone().run_scrub());
@@ -157,9 +159,9 @@ impl Archive {
         self.state.delegate_coverage(request).await
     }
 
-    /// About how long [`Self::cover_job`] loads a busy cluster even if everything is packed.
-    pub fn estimate_survey_duration(&self) -> Duration {
-        self.state.estimate_survey_duration()
+    /// About how long [`Self::cover_job`] loads a busy cluster even if all `object_count` objects are packed.
+    pub fn estimate_survey_duration(&self, object_count: usize) -> Duration {
+        self.state.estimate_survey_duration(object_count)
     }
 
     /// Packs `roots` as [`Self::cover_job`] would, ahead of any job.

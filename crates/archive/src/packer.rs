@@ -1,7 +1,7 @@
 //! Packs the objects for which this node is the packer.
 
 use crate::coding::Piece;
-use crate::hints::{MIN_HINTED_BYTES, PackHint};
+use crate::hints::{PackHint, select_hinted_hashes};
 use crate::manifest::{Listing, shorten_hash};
 use crate::pack_index::IndexRecord;
 use crate::requirement::{PackStatus, Requirement};
@@ -31,7 +31,7 @@ const RENEWAL_DIVISOR: u64 = 4;
 /// In a large cluster a packer starts a partial batch at most once in this time for each node.
 /// Every node then receives at most 250 fragments of partial batches a second.
 const PARTIAL_BATCH_INTERVAL_PER_NODE: Duration = Duration::from_millis(4);
-/// How long a protection waits for others that could share its pack.
+/// How long a protection or a pool's request waits for others that could share its pack.
 const GATHERING_TIME_PER_NODE: Duration = Duration::from_micros(250);
 /// About the size of a piece's header.
 const PIECE_OVERHEAD_BYTES: u64 = 64;
@@ -97,15 +97,15 @@ impl Receipt {
 }
 
 /// What one request has found or packed so far.
-struct Collection {
-    receipt: Receipt,
+pub struct Collection {
+    pub receipt: Receipt,
     /// Of the objects whose packs are new or renewed.
-    hints: Vec<(Hash, PackHint)>,
+    pub hints: Vec<(Hash, PackHint)>,
     renewed_packs: Set<Hash>,
 }
 
 impl Collection {
-    fn new(renewed_at_ms: u64) -> Self {
+    pub fn new(renewed_at_ms: u64) -> Self {
         Self {
             receipt: Receipt::new(renewed_at_ms),
             hints: Vec::new(),
@@ -152,17 +152,22 @@ fn plan_packs(group: &[Input], pack_bytes: u64) -> Vec<PackPlan<'_>> {
 impl State {
     /// Returns packs that meet `requirement` and hold all `inputs`, creating those that it must.
     /// After `None`, it has packed a part, and the caller must repeat the request.
+    /// `packer_count` nodes get a share of the same objects.
     pub async fn pack_objects(
         self: &Arc<Self>,
         requirement: &Requirement,
         inputs: Vec<Input>,
         options: PackingOptions,
+        packer_count: usize,
     ) -> Result<Option<Receipt>> {
         self.initialize_horizon().await?;
-        let is_hinted = sum_weights(&inputs) >= MIN_HINTED_BYTES;
+        let hinted_hashes = Set::from_iter(select_hinted_hashes(&inputs));
         let mut collection = Collection::new(self.get_renewal_time_ms());
-        let result = self.pack_missing_objects(requirement, inputs, options, &mut collection).await;
-        if is_hinted && !collection.hints.is_empty() {
+        let result = self
+            .pack_missing_objects(requirement, inputs, options, packer_count, &mut collection)
+            .await;
+        collection.hints.retain(|(hash, _)| hinted_hashes.contains(hash));
+        if !collection.hints.is_empty() {
             self.publish_hints(collection.hints);
         }
         let index = self.pack_index.clone();
@@ -176,11 +181,12 @@ impl State {
         requirement: &Requirement,
         inputs: Vec<Input>,
         options: PackingOptions,
+        packer_count: usize,
         collection: &mut Collection,
     ) -> Result<bool> {
         let mut unpacked =
             self.collect_packed(requirement, inputs, Pass::First, collection).await?;
-        if sum_weights(&unpacked) >= MIN_HINTED_BYTES && self.adopt_hints(&unpacked).await? {
+        if self.adopt_hints(&unpacked).await? {
             unpacked = self.collect_packed(requirement, unpacked, Pass::First, collection).await?;
         }
         let (unpacked_bytes, started_at) = (sum_weights(&unpacked), Instant::now());
@@ -191,7 +197,13 @@ impl State {
             return Err(ArchiveError::Deferred(self.estimate_packing(unpacked_bytes)));
         }
         if unpacked_bytes <= BATCH_BYTES {
-            self.pack_small_request(requirement, unpacked, options, collection).await?;
+            self.delegate_to_pool(requirement, &unpacked, options, packer_count).await?;
+            let batch = self.collect_packed(requirement, unpacked, Pass::Later, collection).await?;
+            if !batch.is_empty() {
+                // Many clients protect their parts of one upload at once.
+                let gathers = options.job.is_none();
+                self.pack_small_request(requirement, batch, options, gathers, collection).await?;
+            }
             return Ok(true);
         }
         let pack_count = if options.priority == Priority::Awaited { PACKS_PER_TURN } else { 1 };
@@ -212,19 +224,20 @@ impl State {
         Ok(true)
     }
 
-    /// In a large cluster, packs `batch` together with the objects of other small requests.
-    async fn pack_small_request(
+    /// In a large cluster, packs `batch` together with the objects of other small requests, for
+    /// which it first waits if it `gathers`.
+    pub async fn pack_small_request(
         self: &Arc<Self>,
         requirement: &Requirement,
         batch: Vec<Input>,
         options: PackingOptions,
+        gathers: bool,
         collection: &mut Collection,
     ) -> Result<()> {
         let combines_requests = self.transport.has_relays();
         if combines_requests {
             self.background.push_awaited_inputs(&batch);
-            // Many clients protect their parts of one upload at once.
-            if options.job.is_none() {
+            if gathers {
                 sleep(GATHERING_TIME_PER_NODE * requirement.disks.len() as u32).await;
             }
         }
@@ -298,7 +311,7 @@ impl State {
                 }
             }
             inputs.retain(|input| {
-                hashes.insert(input.hash()) && self.store.is_durable(&input.hash())
+                hashes.insert(input.hash()) && self.store.find_handle(&input.hash()).is_some()
             });
             let unpacked = self
                 .collect_packed(requirement, inputs, Pass::Later, &mut Collection::new(0))

@@ -35,6 +35,7 @@ struct PackObjects {
     requirement: Arc<Requirement>,
     inputs: Vec<Input>,
     options: PackingOptions,
+    packer_count: usize,
 }
 
 impl Rpc for PackObjects {
@@ -63,7 +64,8 @@ impl Rpc for CoverJob {
 
 pub fn register_handlers(state: &Arc<State>) {
     state.register_relayed(|state, request: PackObjects| async move {
-        state.pack_objects(&request.requirement, request.inputs, request.options).await
+        let PackObjects { requirement, inputs, options, packer_count } = request;
+        state.pack_objects(&requirement, inputs, options, packer_count).await
     });
     state.register(|state, request: CoverJob| async move { state.cover_job(request).await });
 }
@@ -143,7 +145,8 @@ impl State {
             let input = Input { length: location.handle.size, location };
             for (node, inputs) in self.group_by_packer(vec![input], &Set::default()) {
                 let (requirement, options) = (requirement.clone(), request.options);
-                requests.push((node, PackObjects { requirement, inputs, options }));
+                requests
+                    .push((node, PackObjects { requirement, inputs, options, packer_count: 1 }));
             }
         }
         let replies = self.call_nodes(requests, SAMPLE_TIMEOUT).await;
@@ -162,8 +165,12 @@ impl State {
             self.restore_lost_objects(&coverage, token, hashes.clone(), &|_| {}).await?;
         }
         let locations = self.replication.locate_objects(None, &hashes).await;
-        let roots =
-            locations.into_iter().map(|result| result.map_err(|_| ArchiveError::Unavailable));
+        let roots = locations.into_iter().zip(&hashes).map(|(result, hash)| {
+            result.map_err(|error| {
+                tracing::debug!(%hash, ?error, "cannot locate an object of a job");
+                ArchiveError::Unavailable
+            })
+        });
         let roots: Vec<Location> = roots.collect::<Result<_>>()?;
         if roots.is_empty() {
             return Ok(Coverage::Empty);
@@ -397,7 +404,7 @@ impl State {
                 groups.values().any(|g| !self.is_packing_immediate(sum_weights(g)));
             let requests = groups.iter().map(|(node, inputs)| {
                 let (requirement, inputs) = (requirement.clone(), inputs.clone());
-                (*node, PackObjects { requirement, inputs, options })
+                (*node, PackObjects { requirement, inputs, options, packer_count: groups.len() })
             });
             let replies = self.call_nodes(requests.collect::<Vec<_>>(), PACKING_TIMEOUT).await;
             let (mut failed_count, mut estimates) = (0, Vec::new());

@@ -4,8 +4,8 @@
 //! of its bytes, so no byte of the file can change unnoticed.
 
 use crate::object_files::IndexedFile;
-use crate::{Envelope, Receipt};
-use hashfold_model::{CHUNK_BYTES, Graph, Handle, Hash, Kind, Map, Object, Set, StepIndex};
+use crate::{Envelope, Receipt, ReceiptArgument};
+use hashfold_model::{CHUNK_BYTES, Graph, Handle, Hash, Kind, Limits, Map, Object, Set, StepIndex};
 use serde::{Deserialize, Serialize};
 use std::fs::File;
 use std::io::{self, BufReader, Read, Seek, Write};
@@ -32,11 +32,15 @@ pub enum BundleError {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Manifest {
-    pub receipt: Envelope,
-    /// Whether the step's inputs are to be recomputed from their sources, instead of included.
-    pub covers_ancestry: bool,
+#[serde(untagged, deny_unknown_fields)]
+pub enum Manifest {
+    Result {
+        receipt: Envelope,
+        /// Whether the step's inputs are to be recomputed from their sources, instead of included.
+        covers_ancestry: bool,
+    },
+    /// A failed step with its ancestry, for debugging. Nothing signs it.
+    Failure { failed_computation: Hash, limits: Limits },
 }
 
 /// What a bundle for `receipt` needs of `graph`, which describes the step and its ancestors: the
@@ -46,23 +50,36 @@ pub fn list_contents(
     receipt: &Receipt,
     covers_ancestry: bool,
 ) -> (Vec<Object>, Vec<Hash>) {
+    collect_contents(graph, receipt.computation, (!covers_ancestry).then_some(&receipt.arguments))
+}
+
+/// Like [`list_contents`], for a step that has no receipt.
+pub fn list_ancestry(graph: &Graph, computation: Hash) -> (Vec<Object>, Vec<Hash>) {
+    collect_contents(graph, computation, None)
+}
+
+/// The values of `arguments` replace the ancestors of `computation`.
+fn collect_contents(
+    graph: &Graph,
+    computation: Hash,
+    arguments: Option<&[ReceiptArgument]>,
+) -> (Vec<Object>, Vec<Hash>) {
     let hashes = graph.compute_hashes();
     let steps: Map<Hash, StepIndex> = hashes.iter().copied().zip(0..).collect();
     let literals = graph.literals().iter().cloned().map(Object::from_blob);
     let literals: Map<Hash, Object> =
         literals.map(|object| (object.handle().hash, object)).collect();
     let (mut objects, mut stored_hashes) = (Vec::new(), Vec::new());
-    let (mut pending, mut visited) = (vec![receipt.computation], Set::default());
+    let (mut pending, mut visited) = (vec![computation], Set::default());
     while let Some(hash) = pending.pop() {
         if !visited.insert(hash) {
             continue;
         }
         if let Some(step) = steps.get(&hash) {
             let thunk = graph.get_thunk(*step, &hashes);
-            if hash == receipt.computation && !covers_ancestry {
-                let arguments = receipt.arguments.iter();
+            if let Some(arguments) = arguments.filter(|_| hash == computation) {
                 pending.extend(
-                    arguments.filter_map(|argument| argument.hash.or(argument.computation)),
+                    arguments.iter().filter_map(|argument| argument.hash.or(argument.computation)),
                 );
             } else {
                 pending.extend(thunk.arguments.iter().map(|argument| argument.get_target()));

@@ -22,7 +22,7 @@ struct Side<'a> {
 
 impl<'a> Side<'a> {
     fn new(graph: &'a Graph) -> Self {
-        let steps = graph.labels().iter().map(|label| (label.name.as_str(), label.step)).collect();
+        let steps = graph.labels().iter().map(|label| (label.name, label.step)).collect();
         Self { graph, hashes: graph.compute_hashes(), steps }
     }
 
@@ -46,10 +46,10 @@ pub fn find_first_differences(first: &Graph, second: &Graph) -> Vec<Difference> 
     let sides = [first, second].map(Side::new);
     let find_steps = |name: &str| sides.each_ref().map(|side| side.steps.get(name).copied());
     let matched_steps = sides[0].steps.keys().map(|name| find_steps(name)).collect();
-    let added_labels = second.labels().iter().filter(|label| find_steps(&label.name)[0].is_none());
+    let added_labels = second.labels().iter().filter(|label| find_steps(label.name)[0].is_none());
     let mut differences = Vec::new();
     for label in first.labels().iter().chain(added_labels) {
-        let steps = find_steps(&label.name);
+        let steps = find_steps(label.name);
         let computations = [0, 1].map(|index| Some(sides[index].hashes[steps[index]? as usize]));
         let causes = match steps {
             _ if computations[0] == computations[1] => continue,
@@ -58,7 +58,7 @@ pub fn find_first_differences(first: &Graph, second: &Graph) -> Vec<Difference> 
             _ => vec!["added".into()],
         };
         if !causes.is_empty() {
-            differences.push(Difference { name: label.name.clone(), computations, causes });
+            differences.push(Difference { name: label.name.to_owned(), computations, causes });
         }
     }
     differences
@@ -90,4 +90,30 @@ fn list_causes(
     };
     causes.extend(arguments.iter().flat_map(BTreeMap::keys).filter(|name| !is_explained(name)));
     causes.into_iter().map(String::from).collect()
+}
+
+/// For each step of `second`, the indexes of up to `max_count` of `differences` on which it depends.
+pub fn trace_differences(
+    second: &Graph,
+    differences: &[Difference],
+    max_count: usize,
+) -> Vec<Vec<usize>> {
+    let indexes: Map<&str, usize> = differences.iter().map(|item| &*item.name).zip(0..).collect();
+    let mut origins = vec![Vec::new(); second.step_count()];
+    for label in second.labels().iter() {
+        origins[label.step as usize].extend(indexes.get(label.name));
+    }
+    for step in 0..second.step_count() {
+        let edges = second.get_edges(step as StepIndex).iter().filter(|edge| edge.is_thunk());
+        // The steps nearest to the inputs come first, since their names have the files.
+        let inherited = edges.flat_map(|edge| &origins[edge.get_target() as usize]);
+        let mut merged = Vec::new();
+        for index in inherited.chain(&origins[step]) {
+            if merged.len() < max_count && !merged.contains(index) {
+                merged.push(*index);
+            }
+        }
+        origins[step] = merged;
+    }
+    origins
 }

@@ -2,6 +2,7 @@
 //!
 //! Nothing here contacts a cluster. `docs/auditing.md` specifies the formats.
 
+mod array_values;
 mod bundle;
 mod differences;
 mod envelope;
@@ -10,8 +11,11 @@ mod provenance;
 mod receipt;
 mod replay;
 
-pub use bundle::{BlobWriter, Bundle, BundleError, BundleWriter, Manifest, list_contents};
-pub use differences::{Difference, find_first_differences};
+pub use array_values::{ArrayComparison, ArrayMetadata, METADATA_NAME, list_tile_steps};
+pub use bundle::{
+    BlobWriter, Bundle, BundleError, BundleWriter, Manifest, list_ancestry, list_contents,
+};
+pub use differences::{Difference, find_first_differences, trace_differences};
 pub use envelope::{Envelope, PublicKey, SignatureError, Signer};
 pub use provenance::{Provenance, Source, StoredObjects};
 pub use receipt::{Receipt, ReceiptArgument};

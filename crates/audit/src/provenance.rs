@@ -98,7 +98,7 @@ impl<'a> Provenance<'a> {
     }
 
     /// The outputs that depend on any of `containers`.
-    pub fn list_dependent_outputs(&self, containers: &Set<Hash>) -> Vec<&'a Label> {
+    pub fn list_dependent_outputs(&self, containers: &Set<Hash>) -> Vec<Label<&'a str>> {
         let mut is_dependent: Vec<bool> = Vec::with_capacity(self.selected_entries.len());
         for (step, entry) in (0..).zip(&self.selected_entries) {
             let uses_edge = |edge: &Edge| match edge.get_target() as usize {

@@ -48,6 +48,14 @@ pub enum ReplayError {
     LimitReached(Box<EvaluationError>),
     #[error("the receipt states result {expected}, but the replay gave {found}")]
     Mismatch { expected: Hash, found: String },
+    #[error("the bundle is of a failed step, so it has no receipt that key {0} could have signed")]
+    Unsigned(PublicKey),
+    /// What the replay of a failed step's bundle gave. It confirms no result.
+    #[error("{}", match .outcome {
+        Ok(result) => format!("the step failed in the cluster, but has the result {} here", result.hash),
+        Err(error) => format!("the failure was reproduced in {error}"),
+    })]
+    FailedStep { outcome: Result<Handle, Box<EvaluationError>> },
 }
 
 /// A replay that reproduced the receipt's result.
@@ -103,17 +111,28 @@ fn replay_manifest(
     engine: Arc<dyn Engine>,
     ceilings: Ceilings,
 ) -> Result<Replay, ReplayError> {
-    let (receipt, signing_key) = Receipt::from_envelope(&manifest.receipt)?;
+    let (envelope, covers_ancestry) = match (manifest, expected_key) {
+        (Manifest::Result { receipt, covers_ancestry }, _) => (receipt, *covers_ancestry),
+        (Manifest::Failure { .. }, Some(key)) => return Err(ReplayError::Unsigned(key)),
+        (Manifest::Failure { failed_computation, limits }, None) => {
+            // The limits do not rise, because one of them may be the cause.
+            let mut evaluator =
+                create_evaluator(engine, Objects::with_source(files), *limits, ceilings);
+            let outcome = evaluator.evaluate_thunk(*failed_computation).result.map_err(Box::new);
+            let missing_hash = outcome.as_ref().err().and_then(|error| find_missing_object(error));
+            return Err(missing_hash
+                .map_or(ReplayError::FailedStep { outcome }, ReplayError::MissingObject));
+        }
+    };
+    let (receipt, signing_key) = Receipt::from_envelope(envelope)?;
     if let Some(expected) = expected_key.filter(|expected| *expected != signing_key) {
         return Err(ReplayError::WrongKey { found: signing_key, expected });
     }
     let mut store = Objects::with_source(files.clone());
     let resolved_thunk = load_resolved_thunk(&mut store, &receipt)?;
     store.insert_object(resolved_thunk);
-    let limits = Limits { fuel: receipt.limits.fuel.min(ceilings.fuel), ..receipt.limits };
-    let options = EvaluatorOptions { limits, ..Default::default() };
-    let mut evaluator = Evaluator::new(engine, store, options);
-    if manifest.covers_ancestry {
+    let mut evaluator = create_evaluator(engine, store, receipt.limits, ceilings);
+    if covers_ancestry {
         for argument in &receipt.arguments {
             if let (Some(computation), Some(expected)) = (argument.computation, argument.hash) {
                 confirm_result(&mut evaluator, computation, expected, ceilings)?;
@@ -128,6 +147,25 @@ fn replay_manifest(
     check_closure(&mut objects, receipt.result.hash)?;
     let execution_count = evaluator.statistics().execution_count;
     Ok(Replay { receipt, signing_key, execution_count, objects, files })
+}
+
+fn create_evaluator(
+    engine: Arc<dyn Engine>,
+    store: Objects,
+    limits: Limits,
+    ceilings: Ceilings,
+) -> Evaluator {
+    let limits = Limits { fuel: limits.fuel.min(ceilings.fuel), ..limits };
+    Evaluator::new(engine, store, EvaluatorOptions { limits, ..Default::default() })
+}
+
+fn find_missing_object(error: &EvaluationError) -> Option<Hash> {
+    match error.cause {
+        Cause::UnknownObject(hash) | Cause::Abort(Abort::MissingObject(Handle { hash, .. })) => {
+            Some(hash)
+        }
+        _ => None,
+    }
 }
 
 fn check_closure(store: &mut Objects, root: Hash) -> Result<(), ReplayError> {
@@ -207,13 +245,10 @@ fn confirm_result(
     let found = match evaluate_with_rising_limits(evaluator, thunk, ceilings) {
         Ok(handle) if handle.hash == expected => return Ok(handle),
         Ok(handle) => handle.hash.to_string(),
-        Err(error) => match error.cause {
-            Cause::Failure(_) => format!("a failure in {error}"),
-            Cause::UnknownObject(hash)
-            | Cause::Abort(Abort::MissingObject(Handle { hash, .. })) => {
-                return Err(ReplayError::MissingObject(hash));
-            }
-            Cause::Abort(Abort::Limit(Limit::Fuel(_) | Limit::ThunkCount(_))) => {
+        Err(error) => match (find_missing_object(&error), &error.cause) {
+            (Some(hash), _) => return Err(ReplayError::MissingObject(hash)),
+            (_, Cause::Failure(_)) => format!("a failure in {error}"),
+            (_, Cause::Abort(Abort::Limit(Limit::Fuel(_) | Limit::ThunkCount(_)))) => {
                 return Err(ReplayError::LimitReached(Box::new(error)));
             }
             _ => return Err(ReplayError::Aborted(Box::new(error))),

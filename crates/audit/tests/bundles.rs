@@ -80,7 +80,7 @@ fn list_records(
         stored_hashes.iter().map(|hash| evaluator.objects_mut().load_object(hash).unwrap().clone()),
     );
     edit_receipt(&mut receipt);
-    (objects, Manifest { receipt: receipt.sign(&SIGNER), covers_ancestry })
+    (objects, Manifest::Result { receipt: receipt.sign(&SIGNER), covers_ancestry })
 }
 
 fn replay(bundle: Bundle) -> Result<Replay, ReplayError> {
@@ -126,7 +126,7 @@ fn create_low_fuel_bundle(args: &[&str]) -> Bundle {
     let (mut objects, _) = list_contents(&graph, &receipt, true);
     objects.push(Object::from_blob(graph.literals()[0].clone()));
     objects.dedup_by_key(|object| object.handle());
-    let manifest = Manifest { receipt: receipt.sign(&SIGNER), covers_ancestry: true };
+    let manifest = Manifest::Result { receipt: receipt.sign(&SIGNER), covers_ancestry: true };
     Bundle::read(&write_bundle(&objects, &manifest)[..]).unwrap()
 }
 
@@ -174,10 +174,10 @@ fn other_key_changed_statement_and_missing_object_are_errors() {
         replay_bundle(create_bundle(&objects), Some(other_key), SANDBOX.clone(), Ceilings::DEFAULT);
     assert!(matches!(result, Err(ReplayError::WrongKey { .. })));
 
-    let mut envelope = serde_json::to_value(&manifest.receipt).unwrap();
-    envelope["payload"] = "e30=".into();
+    let mut fields = serde_json::to_value(&manifest).unwrap();
+    fields["receipt"]["payload"] = "e30=".into();
     let mut forged = create_bundle(&objects);
-    forged.manifest.receipt = serde_json::from_value(envelope).unwrap();
+    forged.manifest = serde_json::from_value(fields).unwrap();
     assert!(matches!(replay(forged), Err(ReplayError::Signature(_))));
 
     for index in 0..objects.len() {

@@ -1,8 +1,8 @@
 //! Cluster status, tenants and tokens.
 
 use crate::api::{
-    ClusterStatus, ErrorCode, Quotas, StopVerdict, StoragePolicyRecord, TenantRecord, TokenRecord,
-    TokenRequest, compute_members_digest,
+    ClusterStatus, ErrorCode, Quotas, StopVerdict, StoragePolicyRecord, TenantRecord, TenantUsage,
+    TokenRecord, TokenRequest, UsagePeriod, compute_members_digest,
 };
 use crate::connection::Request;
 use crate::{Client, ClientError, Result};
@@ -50,6 +50,13 @@ impl Client {
     pub async fn check_stop(&self, node: Option<NodeIndex>) -> Result<StopVerdict> {
         let query = node.map(|node| format!("?node={node}")).unwrap_or_default();
         self.get_json(&format!("/v1/cluster/ok-to-stop{query}")).await
+    }
+
+    /// Like [`Self::check_stop`], for all nodes of the failure domain `name` at once.
+    pub async fn check_domain_stop(&self, name: &str) -> Result<StopVerdict> {
+        let query =
+            serde_urlencoded::to_string([("failure_domain", name)]).expect("it is a string");
+        self.get_json(&format!("/v1/cluster/ok-to-stop?{query}")).await
     }
 
     /// Covers only the disks that are lost or leaving now, however late an attempt arrives.
@@ -115,6 +122,11 @@ impl Client {
 
     pub async fn list_tenants(&self) -> Result<Vec<TenantRecord>> {
         self.get_json("/v1/tenants").await
+    }
+
+    pub async fn list_tenant_usage(&self, period: UsagePeriod) -> Result<Vec<TenantUsage>> {
+        let query = serde_urlencoded::to_string(period).expect("every field is a scalar");
+        self.get_json(&format!("/v1/usage/tenants?{query}")).await
     }
 
     pub async fn set_quotas(&self, tenant: &str, quotas: &Quotas) -> Result<TenantRecord> {

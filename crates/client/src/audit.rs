@@ -1,6 +1,8 @@
 //! Receipts, descriptions and provenance.
 
-use crate::api::{DifferenceRecord, ReceiptKey, SourceRecord, UsePage, UseRecord};
+use crate::api::{
+    DifferenceRecord, OutputComparison, ReceiptKey, SourceRecord, UsePage, UseRecord,
+};
 use crate::connection::Request;
 use crate::{Client, Result};
 use bytes::Bytes;
@@ -52,6 +54,14 @@ impl Client {
             listed_jobs.extend(page.uses.iter().map(|record| record.job));
             uses.append(&mut page.uses);
         }
+    }
+
+    pub async fn compare_outputs(
+        &self,
+        first: JobId,
+        second: JobId,
+    ) -> Result<Vec<OutputComparison>> {
+        self.get_json(&format!("/v1/jobs/{first}/comparison/{second}")).await
     }
 
     pub async fn list_differences(

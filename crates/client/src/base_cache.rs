@@ -74,12 +74,6 @@ pub(crate) struct Entry {
 pub(crate) struct StagedEntry(Vec<(NamedTempFile, PathBuf)>);
 
 /// `$XDG_CACHE_HOME/hashfold/graphs`, or else `~/.cache/hashfold/graphs`.
-pub(crate) fn find_default_directory() -> Option<PathBuf> {
-    let configured = std::env::var_os("XDG_CACHE_HOME").map(PathBuf::from);
-    let parent = configured.filter(|path| path.is_absolute());
-    Some(parent.or_else(|| Some(std::env::home_dir()?.join(".cache")))?.join("hashfold/graphs"))
-}
-
 fn select_smallest(values: impl Iterator<Item = u64>) -> BTreeSet<u64> {
     let (mut smallest, mut bound) = (BTreeSet::new(), u64::MAX);
     for value in values {

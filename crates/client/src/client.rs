@@ -1,8 +1,9 @@
 //! The client's handle and options.
 
 use crate::api::{JobStatus, binary};
-use crate::base_cache::{BaseCache, find_default_directory};
+use crate::base_cache::BaseCache;
 use crate::buckets::WriteFence;
+use crate::cache_directory::find_cache_directory;
 use crate::connection::{Connection, Request};
 use crate::{ClientError, Result};
 use hyper::Method;
@@ -32,7 +33,7 @@ impl ClientOptions {
             token,
             ca_certificate_pem: None,
             retry_timeout: Duration::from_secs(30),
-            cache_directory: find_default_directory(),
+            cache_directory: find_cache_directory("graphs"),
         }
     }
 }

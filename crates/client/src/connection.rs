@@ -205,6 +205,7 @@ impl Connection {
             .header(AUTHORIZATION, self.authorization.clone())
             .header(CONTENT_TYPE, HeaderValue::from_static(media_type))
             .header(ACCEPT, HeaderValue::from_static(media_type))
+            .header(binary::REPLY_VERSION_HEADER, binary::REPLY_VERSION)
             .body(body)
             .map_err(|error| ClientError::InvalidInput(error.to_string()))?;
         let response = self.http.request(request).await.map_err(AttemptError::from_cause)?;

@@ -2,8 +2,8 @@
 
 use crate::api::binary::{MAX_HASH_COUNT, decode_value, encode_hashes};
 use crate::api::{
-    Answer, AnswerStatus, Estimate, FaultRecord, JobOptions, JobQuery, JobReport, JobState,
-    JobStatus, JobUsage, Milestone, Timeline,
+    Answer, AnswerStatus, FaultRecord, JobOptions, JobQuery, JobReport, JobState, JobStatus,
+    JobUsage, Milestone, Timeline,
 };
 use crate::connection::Request;
 use crate::{Client, Progress, Result};
@@ -21,10 +21,11 @@ impl Milestone {
         format!("wait={name}&timeout_ms={}", timeout.as_millis())
     }
 
-    fn is_reached(self, state: JobState) -> bool {
+    fn ends_wait(self, status: &JobStatus) -> bool {
         match self {
-            Self::Accepted => state != JobState::Pending,
-            Self::Finished => state.is_finished(),
+            // A cancelled job has no outputs, and is never accepted afterwards.
+            Self::Accepted => status.is_accepted || status.state == JobState::Cancelled,
+            Self::Finished => status.state.is_finished(),
         }
     }
 }
@@ -66,7 +67,7 @@ impl Client {
         mut report: JobReport,
         milestone: Milestone,
     ) -> Result<JobReport> {
-        while !milestone.is_reached(report.status.state) {
+        while !milestone.ends_wait(&report.status) {
             self.report_progress(Progress::Job(&report.status));
             report = self.call(&self.create_report_request(report.status.job, milestone)).await?;
         }
@@ -106,10 +107,6 @@ impl Client {
                 return Ok(usage);
             }
         }
-    }
-
-    pub async fn estimate_graph(&self, graph: &Graph) -> Result<Estimate> {
-        self.call(&Request::new_binary(Method::POST, "/v1/estimates", graph.encode().into())).await
     }
 
     /// Finds results that were returned before, in the order of `computations`. It runs nothing.

@@ -3,14 +3,18 @@
 mod administration;
 pub mod api;
 mod audit;
+mod backups;
 mod base_cache;
 mod buckets;
+mod cache_directory;
 mod client;
 mod cluster_directory;
 pub mod commit;
 mod connection;
 mod download;
 mod error;
+mod estimates;
+mod file_hashes;
 mod file_tree;
 pub mod graph_file;
 mod jobs;
@@ -18,6 +22,8 @@ mod large_download;
 mod local_object;
 mod output_paths;
 mod placement;
+mod refs;
+mod shares;
 mod storage;
 mod submission;
 mod upload;
@@ -25,7 +31,7 @@ mod verified_stream;
 
 pub use administration::validate_tenant_name;
 pub use buckets::export::{CLAIM_DIRECTORY, Export, ExportError, ExportRefusal, ExportTarget};
-pub use buckets::is_bucket_url;
+pub use buckets::{is_bucket_url, raise_file_limit};
 pub use client::{Client, ClientOptions, Progress};
 pub use cluster_directory::{
     ClusterDirectory, CredentialsDirectory, DirectoryOrigin, LocalNode, write_private_file,

@@ -1,6 +1,7 @@
 //! Hashes local files and directories, in parallel and with memory independent of file sizes.
 
 use crate::commit::{is_absent_entry, is_internal_entry};
+use crate::file_hashes::FileHashCache;
 use crate::{ClientError, Result};
 use blake3::hazmat::{self, ChainingValue, HasherExt, Mode};
 use bytes::Bytes;
@@ -71,9 +72,25 @@ pub struct HashedPath {
 }
 
 /// Hashes each of `paths`, following symbolic links. It blocks, and calls `on_hashed` with byte
-/// counts from any thread.
+/// counts from any thread. An unchanged file may have a cached hash, and is then not read.
 pub fn hash_paths(paths: &[PathBuf], on_hashed: &(dyn Fn(u64) + Sync)) -> Vec<Result<HashedPath>> {
-    map_items(paths, |path| hash_path(path, None, on_hashed))
+    hash_paths_with_cache(paths, FileHashCache::open_default(), on_hashed)
+}
+
+pub(crate) fn hash_paths_with_cache(
+    paths: &[PathBuf],
+    cache: FileHashCache,
+    on_hashed: &(dyn Fn(u64) + Sync),
+) -> Vec<Result<HashedPath>> {
+    let context = HashingContext { cache, on_hashed };
+    let results = map_items(paths, |path| hash_path(path, None, &context));
+    context.cache.save_shards();
+    results
+}
+
+struct HashingContext<'a> {
+    cache: FileHashCache,
+    on_hashed: &'a (dyn Fn(u64) + Sync),
 }
 
 fn map_items<T: Sync, U: Send>(items: &[T], map: impl Fn(&T) -> U + Send + Sync) -> Vec<U> {
@@ -91,18 +108,18 @@ struct Ancestor<'a> {
 fn hash_path(
     path: &Path,
     parent: Option<&Ancestor<'_>>,
-    on_hashed: &(dyn Fn(u64) + Sync),
+    context: &HashingContext<'_>,
 ) -> Result<HashedPath> {
     let metadata = fs::metadata(path).map_err(|error| ClientError::from_path(path, error))?;
     if metadata.is_dir() {
         let directory = Ancestor { device_and_inode: (metadata.dev(), metadata.ino()), parent };
-        return hash_directory(path, &directory, on_hashed);
+        return hash_directory(path, &directory, context);
     }
     if !metadata.is_file() {
         return Err(ClientError::from_path(path, "not a regular file or a directory"));
     }
-    let hash =
-        hash_file(path, &metadata, on_hashed).map_err(|error| convert_read_error(path, error))?;
+    let (hash, metadata) =
+        find_file_hash(path, context).map_err(|error| convert_read_error(path, error))?;
     let handle = Handle { kind: Kind::Blob, size: metadata.len(), hash };
     let object = LocalObject {
         handle,
@@ -123,7 +140,7 @@ pub(crate) fn convert_read_error(path: &Path, error: io::Error) -> ClientError {
 fn hash_directory(
     path: &Path,
     directory: &Ancestor<'_>,
-    on_hashed: &(dyn Fn(u64) + Sync),
+    context: &HashingContext<'_>,
 ) -> Result<HashedPath> {
     let ancestors = std::iter::successors(directory.parent, |ancestor| ancestor.parent);
     if ancestors.clone().any(|ancestor| ancestor.device_and_inode == directory.device_and_inode) {
@@ -135,8 +152,7 @@ fn hash_directory(
         return Err(ClientError::from_path(path, message));
     }
     let names = list_names(path)?;
-    let children =
-        map_items(&names, |name| hash_path(&path.join(name), Some(directory), on_hashed));
+    let children = map_items(&names, |name| hash_path(&path.join(name), Some(directory), context));
     let (mut entries, mut objects) = (Vec::with_capacity(names.len()), Vec::new());
     for (name, child) in names.into_iter().zip(children) {
         let child = child?;
@@ -167,12 +183,16 @@ fn list_names(path: &Path) -> Result<Vec<String>> {
     Ok(names)
 }
 
-fn hash_file(
-    path: &Path,
-    metadata: &Metadata,
-    on_hashed: &(dyn Fn(u64) + Sync),
-) -> io::Result<Hash> {
-    let reader = RangeHasher { file: File::open(path)?, on_hashed };
+/// Also returns the metadata of the version that has the hash.
+fn find_file_hash(path: &Path, context: &HashingContext<'_>) -> io::Result<(Hash, Metadata)> {
+    let reader = RangeHasher { file: File::open(path)?, on_hashed: context.on_hashed };
+    let metadata = reader.file.metadata()?;
+    let compute_hash = || hash_file(&reader, &metadata);
+    let hash = context.cache.find_or_compute_hash((path, &reader.file, &metadata), compute_hash)?;
+    Ok((hash, metadata))
+}
+
+fn hash_file(reader: &RangeHasher<'_>, metadata: &Metadata) -> io::Result<Hash> {
     let size = metadata.len();
     let hash = if size <= SUBTREE_BYTES {
         reader.hash_range(0, size)?.finalize()

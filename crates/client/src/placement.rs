@@ -77,7 +77,7 @@ pub fn plan_homes(
     let handles: Map<Hash, _> = objects.iter().map(|o| (o.handle.hash, o.handle)).collect();
     let describe = |hash| Some(Location { handle: *handles.get(hash)?, holders: NodeList::new() });
     let state = UnplacedObjects(graph.objects().iter().map(describe).collect());
-    let outputs = graph.labels().iter().filter(|label| label.is_output).map(|label| label.step);
+    let outputs = graph.labels().iterate_outputs().map(|label| label.step);
     let topology = Topology::new(graph, &outputs.collect::<Vec<_>>());
     let first_index = (draw_seed(objects) % workers.len() as u64) as usize;
     let first_node = workers[first_index].node;
@@ -88,6 +88,8 @@ pub fn plan_homes(
         workers: &select_home_workers(workers, first_index, (topology.order().len(), objects)),
         first_node,
         policy: Default::default(),
+        max_gatherer_count: 0,
+        fast_nodes: &[],
     };
     for (step, node) in topology.order().iter().zip(planner.plan_steps(topology.order()).nodes) {
         for value in graph.get_edges(*step).iter().filter_map(|edge| ValueId::from_edge(*edge)) {

@@ -23,6 +23,10 @@ use tokio::task::{JoinHandle, spawn_blocking};
 
 /// No smaller file has `MIN_BASE_STEP_COUNT` steps.
 const MIN_BASE_FILE_BYTES: usize = 16 * MIN_BASE_STEP_COUNT;
+/// A smaller file is read sooner than a request is answered.
+const MIN_ANNOUNCED_FILE_BYTES: usize = 8 << 20;
+/// The parser waits for the announcement, which is not worth a retry.
+const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_millis(250);
 /// Hashing more files takes longer than parsing, and would be repeated if the base is gone.
 const MAX_UNPARSED_FILE_COUNT: usize = 64;
 
@@ -70,7 +74,8 @@ impl Client {
         options: &JobOptions,
         milestone: Milestone,
     ) -> Result<Submission<'_>> {
-        let JobOptions { execute_twice, budget, expire_after, label } = options;
+        let JobOptions { execute_twice, budget, expire_after, label, priority, attachments } =
+            options;
         label.as_deref().map(validate_label).transpose().map_err(ClientError::InvalidInput)?;
         let expire_after_ms =
             expire_after.map(|duration| u64::try_from(duration.as_millis()).unwrap_or(u64::MAX));
@@ -79,6 +84,8 @@ impl Client {
             ("budget", budget),
             ("expire_after_ms", expire_after_ms),
             ("label", label),
+            ("priority", priority.as_str()),
+            ("attachments", attachments.map(|hash| hash.to_string())),
         );
         let parameters = serde_urlencoded::to_string(parameters).expect("every value is a scalar");
         let allows_prefix = !execute_twice && budget.is_none();
@@ -193,7 +200,7 @@ impl Submission<'_> {
         let uploader = self.client.for_job_inputs();
         let mut uploads = Vec::new();
         for ((_, object), path) in
-            layout.files.iter().zip(uploader.hash_or_ingest_paths(paths, false).await?)
+            layout.files.iter().zip(uploader.hash_or_ingest_paths(paths, false, None).await?)
         {
             // The parser names the line of the error.
             let Ok(path) = path else { return Ok(None) };
@@ -220,15 +227,22 @@ impl Submission<'_> {
         self.wait_for_job(report, Some(staging)).await.map(Some)
     }
 
-    /// Lets the cluster compile the procedures of the first steps of the graph file at `path`, while
-    /// the caller reads all of it. A failure costs only time.
+    /// Lets the cluster prepare for the large graph file at `path`, and compile the procedures of its
+    /// first steps, while the caller reads all of it. A failure costs only time.
     pub async fn send_prefix(&self, path: &Path) {
-        let file = open_large_file(path, MIN_PREFIXED_FILE_BYTES).filter(|_| self.allows_prefix);
-        let Some((file, _)) = file else { return };
-        if let Some(body) = run_blocking(move || Some(read_prefix(&file)?.encode())).await {
-            let path = format!("/v1/jobs/{}/prefix", self.job);
-            let request = Request::new_binary(Method::POST, path, body.into());
+        let Some((file, size)) = open_large_file(path, MIN_ANNOUNCED_FILE_BYTES) else { return };
+        let post_prefix = async |query: String, body: Bytes| {
+            let path = format!("/v1/jobs/{}/prefix{query}", self.job);
+            let request = Request::new_binary(Method::POST, path, body);
             self.client.connection.call(&request, &[], |_| Ok(())).await.ok();
+        };
+        let has_prefix = self.allows_prefix && size >= MIN_PREFIXED_FILE_BYTES;
+        let reading =
+            run_blocking(move || has_prefix.then(|| read_prefix(&file))?.map(|g| g.encode()));
+        let announcing = post_prefix(format!("?file_bytes={size}"), Bytes::new());
+        let announcing = tokio::time::timeout(ANNOUNCEMENT_TIMEOUT, announcing);
+        if let (Some(body), Ok(())) = tokio::join!(reading, announcing) {
+            post_prefix(String::new(), body.into()).await;
         }
     }
 
@@ -317,7 +331,7 @@ fn describe_graph(
     description: &[u8],
     source: Option<(SourceFile, Vec<DataLine>)>,
 ) -> (Summary, Bindings) {
-    let outputs = graph.labels().iter().filter(|label| label.is_output);
+    let outputs = graph.labels().iterate_outputs();
     let summary = Summary {
         job,
         description_hash: Kind::Blob.hash_bytes(description),
@@ -325,7 +339,7 @@ fn describe_graph(
         file_key: source
             .as_ref()
             .map(|(source, _)| FileKey { size: source.bytes.len(), retention: source.retention }),
-        has_path_names: validate_output_names(outputs.map(|label| &*label.name)).is_ok(),
+        has_path_names: validate_output_names(outputs.map(|label| label.name)).is_ok(),
     };
     let objects = graph.objects().to_vec();
     let layout =

@@ -28,7 +28,7 @@ const BATCH_LENGTH: usize = 4096;
 const CONCURRENT_REQUEST_COUNT: usize = 16;
 pub(crate) const MAX_UPLOAD_ATTEMPT_COUNT: usize = 16;
 /// Moving fewer bytes takes less time than planning a large graph.
-const MIN_PLANNED_BYTES: u64 = 1 << 20;
+pub(crate) const MIN_PLANNED_BYTES: u64 = 1 << 20;
 const STREAM_CHUNK_BYTES: u64 = 1 << 20;
 const READ_AHEAD_CHUNK_COUNT: usize = 3;
 
@@ -179,7 +179,7 @@ impl Client {
         paths: &[PathBuf],
         confirms_copies: bool,
     ) -> Result<Vec<Handle>> {
-        let paths = self.hash_or_ingest_paths(paths.to_vec(), confirms_copies).await?;
+        let paths = self.hash_or_ingest_paths(paths.to_vec(), confirms_copies, None).await?;
         let paths = paths.into_iter().collect::<Result<Vec<_>>>()?;
         let handles = paths.iter().map(|path| path.handle).collect();
         self.store_objects(
@@ -220,7 +220,8 @@ impl Client {
         if paths.is_empty() {
             return Ok(Default::default());
         }
-        resolve_files(graph, self.hash_or_ingest_paths(paths, false).await?)
+        let paths = self.hash_or_ingest_paths(paths, false, Some(graph)).await?;
+        resolve_files(graph, paths)
     }
 
     /// Stores those of `objects` that the tenant lacks. They should be in order of first use, and

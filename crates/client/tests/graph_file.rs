@@ -19,11 +19,15 @@ fn parse_graph(text: impl AsRef<[u8]>) -> Result<Graph, GraphFileError> {
 fn compute_hashes(text: &str) -> BTreeMap<String, Hash> {
     let graph = parse_graph(text).unwrap();
     let hashes = graph.compute_hashes();
-    graph.labels().iter().map(|label| (label.name.clone(), hashes[label.step as usize])).collect()
+    graph
+        .labels()
+        .iter()
+        .map(|label| (label.name.to_owned(), hashes[label.step as usize]))
+        .collect()
 }
 
 fn list_outputs(graph: &Graph) -> Vec<&str> {
-    graph.labels().iter().filter(|label| label.is_output).map(|label| &*label.name).collect()
+    graph.labels().iterate_outputs().map(|label| label.name).collect()
 }
 
 fn hash_text(text: &str) -> Hash {

@@ -1,11 +1,13 @@
 //! Runs the tasks that touch the table, off the thread that runs the protocol.
 
 use crate::ControlError;
+use crate::backup::CapturedRecords;
 use crate::consensus::StateTask;
 use crate::entry::Entry;
 use crate::shared::Shared;
 use crate::snapshot::{copy_records, fetch_snapshot};
 use crate::state::{ApplyError, ProposalResult, State};
+use std::cell::RefCell;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -86,8 +88,16 @@ pub fn apply_entries(
     entries: &[Entry],
 ) -> Result<(State, Vec<ProposalResult>), ControlError> {
     let mut results = Vec::new();
+    // An error leaves the slot empty, which fails the capture.
+    let mut capture_slot = shared.capture.lock();
+    let (captured, rows) = (capture_slot.take(), RefCell::default());
+    let previous_index = state.position.index;
     for entry in entries {
-        let decoded = shared.table.use_table(|table| match state.apply_entry(entry, table) {
+        let mut apply_entry = |table: &_| match captured {
+            Some(_) => state.apply_entry(entry, &CapturedRecords { table, rows: &rows }),
+            None => state.apply_entry(entry, table),
+        };
+        let decoded = shared.table.use_table(|table| match apply_entry(table) {
             Ok(results) => Ok(Ok(results)),
             Err(ApplyError::Format(error)) => Ok(Err(error)),
             Err(ApplyError::Storage(error)) => Err(error),
@@ -96,5 +106,6 @@ pub fn apply_entries(
             ControlError::Storage(format!("entry {}: {error}", entry.position.index))
         })?);
     }
+    *capture_slot = captured.and_then(|c| c.add_batch(previous_index, &state, rows.into_inner()));
     Ok((state, results))
 }

@@ -29,7 +29,7 @@ pub enum Command {
     },
     /// The first outcome of a key is final, an equal one adds `tenant`, and a different one is a
     /// fault. Rejected unless `last_fault_count` equals [`crate::Faults::count`], so it also
-    /// confirms the keys for the current doubts.
+    /// confirms the keys for the current invalidation version.
     Publish {
         tenant: TenantId,
         last_fault_count: u64,
@@ -107,10 +107,11 @@ pub enum Command {
         descriptor: NodeDescriptor,
     },
     Review(ReviewCommand),
-    UpdateDiskLedger(crate::LedgerUpdate),
-    /// Records the payment, settles the statements and voids the rivals. Rejected if the job has
-    /// ended or has another number of payments, a statement is not open, or a rival is settled.
-    /// Without statements it changes nothing, and guards a `Finish` in the same batch.
+    UpdateLossRegistry(crate::LossRegistryUpdate),
+    /// Records the payment, settles the statements and voids the conflicting claims. Rejected if
+    /// the job has ended or has another number of payments, a statement is not open, or a
+    /// conflicting claim is settled. Without statements it changes nothing, and guards a `Finish`
+    /// in the same batch.
     Settle(Settlement),
     Retention(TenantId, RetentionCommand),
     /// Adds one step to the expiry clock if it reads `from_ms`.
@@ -177,6 +178,34 @@ pub enum Command {
         replaced_version: u64,
         policy: hashfold_model::StoragePolicy,
     },
+    SetWeight {
+        tenant: TenantId,
+        weight: std::num::NonZeroU32,
+    },
+    /// Records the coverage of the outputs of a job that finished without any. Ignored for other jobs.
+    AcceptFinished {
+        job: JobId,
+        coverage: Coverage,
+    },
+    Ref(TenantId, crate::RefCommand),
+    /// The tenant owns the shared job.
+    Share(TenantId, crate::ShareCommand),
+    /// Ignored unless the backup's settings have `replaced_version`. `None` stops the backup.
+    SetBackup {
+        replaced_version: u64,
+        settings: Option<crate::BackupSettings>,
+    },
+    /// States that the records and objects of the backup from which the cluster was founded are loaded.
+    EndBackupRestore {
+        lost_object_count: u64,
+    },
+    /// In credits. `None` removes the limit.
+    SetMonthlyLimit {
+        tenant: TenantId,
+        limit: Option<u64>,
+    },
+    /// Rejected unless the state still has this condition. Guards the rest of its batch.
+    ExpectWriteCondition(hashfold_model::WriteCondition),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -204,7 +233,7 @@ impl Attachment {
 pub struct JobSpec {
     pub tenant: TenantId,
     pub description: Attachment,
-    /// See [`Self::encode_options`].
+    /// See [`crate::SpecOptions`].
     pub options: Bytes,
     pub submitted_at_ms: u64,
 }
@@ -216,7 +245,7 @@ pub struct JobEntry {
     pub coordinator: NodeIndex,
     /// Increases with each change or restart of `coordinator`.
     pub epoch: u32,
-    /// `Some` once the job is accepted. A finished job keeps only `Coverage::Empty`.
+    /// `Some` once the job is accepted. A finished job's coverage lists no disks.
     pub coverage: Option<Coverage>,
     pub is_cancel_requested: bool,
     pub end: Option<JobEnd>,

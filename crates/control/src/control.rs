@@ -6,8 +6,10 @@ use crate::join::Joiner;
 use crate::lifecycle::{Lifecycle, Supervisor};
 use crate::log_file::{LogContents, LogFile};
 use crate::options::REQUEST_TIMEOUT;
+use crate::options::Tuning;
 use crate::record::{
-    Record, Records, Value, derive_job_key, derive_progress_key, derive_tenant_job_key,
+    Record, Records, Value, derive_coverage_key, derive_job_key, derive_progress_key,
+    derive_tenant_job_key,
 };
 use crate::shared::Shared;
 use crate::suspension::SuspendDetector;
@@ -40,7 +42,7 @@ const MAX_COMMAND_BYTES: usize = 16 << 20;
 #[derive(Clone)]
 pub struct Control {
     pub(crate) shared: Arc<Shared>,
-    pub(crate) lease_duration: Duration,
+    pub(crate) tuning: Arc<Tuning>,
     pub(crate) inputs: mpsc::Sender<Input>,
 }
 
@@ -87,12 +89,19 @@ impl Control {
         transport.set_addresses(options.peers.iter().cloned());
         let lease_duration = options.tuning.lease_duration;
         let detector = SuspendDetector::new(options.read_suspended_time, lease_duration);
-        let shared =
-            Arc::new(Shared::new(transport.clone(), tasks.clone(), table, wakeup, detector));
+        let shared = Arc::new(Shared::new(
+            transport.clone(),
+            tasks.clone(),
+            table,
+            wakeup,
+            detector,
+            options.image_source.is_some(),
+        ));
 
         let (sender, inputs) = mpsc::channel(INPUT_QUEUE_LENGTH);
         let is_disk_empty = matches!(contents, LogContents::Empty(_));
-        let control = Self { shared: shared.clone(), lease_duration, inputs: sender.clone() };
+        let tuning = Arc::new(options.tuning.clone());
+        let control = Self { shared: shared.clone(), tuning, inputs: sender.clone() };
         let joiner = Joiner::start(control.clone(), &options, is_disk_empty);
         let (packets, observer) = (sender, joiner.clone());
         transport.register(move |from, packet| {
@@ -313,6 +322,12 @@ impl Control {
         let Some(Record { log_index, value: Value::FinishedJob(mut entry) }) = record else {
             return Ok(None);
         };
+        if entry.coverage.is_none()
+            && let Some(Record { value: Value::LateCoverage(coverage), .. }) =
+                self.shared.table.read_table(|table| table.get_record(derive_coverage_key(job)))?
+        {
+            entry.coverage = Some(*coverage);
+        }
         self.apply_refunds(&mut entry, log_index)?;
         Ok(Some(*entry))
     }

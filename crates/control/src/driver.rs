@@ -252,6 +252,7 @@ impl Driver {
             self.shared.transport.set_down_nodes(down_members.map(|(node, _)| *node));
             self.membership = state.membership.clone();
         }
+        self.shared.transport.set_slow_nodes(state.slow_nodes.0.keys().copied());
         if state.position.index >= self.replay_index {
             self.pinned_addresses.clear();
             self.shared.publish_state(state);

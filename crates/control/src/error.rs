@@ -48,6 +48,16 @@ pub enum Rejection {
     QuotaExceeded { limit: u32 },
     #[error("the tenant would have {step_count} queued steps; queued_step_count is {limit}")]
     TooManyQueuedSteps { step_count: u64, limit: u64 },
+    #[error(
+        "{remaining_credits} of the tenant's {limit} monthly credits remain, which is too few for \
+         the job's budget"
+    )]
+    MonthlyLimitReached { limit: u64, remaining_credits: u64 },
+    #[error(
+        "the budgets of unfinished jobs reserve the tenant's remaining monthly credits; give each \
+         job a budget to run several at once"
+    )]
+    MonthlyCreditsReserved,
     #[error("the tenant has reached its share of the cluster's unfinished jobs")]
     TooManyJobs,
     #[error("tenant {} began or ended a removal concurrently", .0.0)]
@@ -58,4 +68,12 @@ pub enum Rejection {
     StaleMembership,
     #[error("invalid command: {0}")]
     InvalidCommand(String),
+    #[error("the ref changed concurrently")]
+    StaleRef,
+    #[error("the tenant's shares changed concurrently")]
+    StaleShares,
+    #[error("the tenant has reached the limit of {limit} {items}")]
+    LimitReached { limit: usize, items: &'static str },
+    #[error("the members changed, or a removal ended, since the outputs were written")]
+    StaleWriteCondition,
 }

@@ -9,8 +9,9 @@ use crate::driver::Input;
 use crate::entry::Applicant;
 use crate::shared::Shared;
 use crate::state::State;
-use crate::{Bootstrap, Control, ControlOptions, FoundingPermit};
+use crate::{Bootstrap, Control, ControlImage, ControlOptions, FoundingPermit, ImageSource};
 use hashfold_model::NodeIndex;
+use hashfold_store::Table;
 use hashfold_transport::{Lane, Rpc, watch};
 use parking_lot::Mutex;
 use rand::rngs::Xoshiro256PlusPlus;
@@ -76,6 +77,9 @@ pub struct Joiner {
     peers: BTreeSet<NodeIndex>,
     /// `Some` on the founder.
     bootstrap: Option<Bootstrap>,
+    image_source: Option<Arc<dyn ImageSource>>,
+    /// The table of the state with which this node has founded a cluster from a backup.
+    pub image_table: Mutex<Option<Table>>,
     founding_permit: Arc<dyn FoundingPermit>,
     /// The last member that contacted this node. All of `peers` may have lost their disks.
     last_member: Mutex<Option<NodeIndex>>,
@@ -98,6 +102,8 @@ impl Joiner {
             control,
             peers,
             bootstrap,
+            image_source: options.image_source.clone(),
+            image_table: Mutex::default(),
             founding_permit,
             last_member,
             founders,
@@ -211,7 +217,9 @@ impl Joiner {
     ) -> Option<(u32, State)> {
         let admission = tokio::select! {
             biased;
-            Some(state) = self.bootstrap_cluster(applicant) => Some((0, state)),
+            Some(state) = self.bootstrap_cluster(applicant) => {
+                state.membership.find_incarnation(applicant).zip(Some(state))
+            }
             admission = self.apply_to_peers(applicant, origin, random) => admission,
         };
         self.founders.send_replace(None);
@@ -230,7 +238,13 @@ impl Joiner {
                 let others = founders.borrow().clone()?.into_values();
                 let founders: Vec<_> = others.chain([local.clone()]).collect();
                 tracing::info!(founder_count = founders.len(), "founding a cluster");
-                return Some(State::create_initial(local.disk_nonce, founders, bootstrap));
+                let Some(source) = &self.image_source else {
+                    return Some(State::create_initial(local.disk_nonce, founders, bootstrap));
+                };
+                let ControlImage { mut state, table } = source.load_image(local.disk_nonce).await;
+                state.add_founders(local.disk_nonce, founders);
+                *self.image_table.lock() = Some(table);
+                return Some(state);
             }
             has_timed_out = timeout(FOUNDING_TIMEOUT, founders.changed()).await.is_err();
         }

@@ -11,6 +11,7 @@
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod applier;
+mod backup;
 mod command;
 mod consensus;
 mod control;
@@ -37,6 +38,10 @@ mod state;
 mod suspension;
 mod table;
 
+pub use backup::{
+    BackupOrigin, BackupSettings, BackupState, Capture, ControlChanges, ControlImage, ImageSource,
+    TableRows,
+};
 pub use command::{
     Applied, Attachment, Command, EndState, Fault, JobEnd, JobEntry, JobSpec, JobTotals,
     MAX_INLINE_BYTES, OPERATOR_TENANT, Principal, Quotas, Role, Tenant, Token, hash_token,
@@ -55,8 +60,10 @@ pub use shared::ControlStatus;
 pub use state::retention::{
     CLOCK_STEP_MS, Protection, RetentionCommand, TenantRetention, TreeRoot,
 };
-pub use state::{ConfirmedRepair, DiskLedger, HolderDisk, LedgerUpdate};
-pub use state::{Doubts, Faults, NO_NODE, ReviewCommand};
+pub use state::{ConfirmedRepair, HolderDisk, LossRegistry, LossRegistryUpdate};
 pub use state::{DrainState, MembershipCommand};
+pub use state::{Faults, InvalidationVersion, NO_NODE, ReviewCommand};
+pub use state::{MonthlyBalance, SpecOptions};
 pub use state::{Payment, Settlement, StatementState, Verification};
 pub use state::{ProvisionalPayment, ProvisionalQueue, Refund};
+pub use state::{Ref, RefCommand, RefVersion, Share, ShareCommand, Shares, TenantRefs};

@@ -5,6 +5,7 @@
 
 use crate::ControlOptions;
 use crate::applier::clear_table;
+use crate::backup::import_table;
 use crate::consensus::{Consensus, ConsensusOptions, LogWrite, SavedState, Termination};
 use crate::divergence::report_lost_entries;
 use crate::driver::{Driver, Input};
@@ -141,6 +142,13 @@ impl Supervisor {
         self.set_lifecycle(Lifecycle::Joining(applicant.clone()));
         let admission = self.joiner.join_cluster(&applicant, Origin::Empty, random).await?;
         self.discard_table().await;
+        let image_table = self.joiner.image_table.lock().take();
+        while let Some(table) = image_table.clone()
+            && let Err(error) = import_table(&self.shared, table, admission.1.position.index).await
+        {
+            tracing::warn!(%error, "cannot write the control table of the backup; retrying");
+            sleep(RETRY_INTERVAL).await;
+        }
         Some(self.save_admission(admission, is_new_disk).await)
     }
 

@@ -18,7 +18,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 const LOG_NAME: &str = "control-log";
-const FORMAT_VERSION: u8 = 5;
+pub const FORMAT_VERSION: u8 = 5;
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Serialize, Deserialize)]

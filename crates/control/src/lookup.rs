@@ -1,11 +1,12 @@
 //! Reads of publications, with the leases and barriers that make them consistent.
 
 use crate::consensus::BarrierProgress;
-use crate::options::REQUEST_TIMEOUT;
+use crate::options::{REQUEST_TIMEOUT, Timeouts};
 use crate::record::{
     Publication, Record, Records, Value, derive_confirmation_key, derive_disclosure_key,
 };
-use crate::{Control, ControlError, Doubts};
+use crate::shared::LeaseStatus;
+use crate::{Control, ControlError, InvalidationVersion};
 use hashfold_model::{Hash, Outcome, TenantId};
 use serde::{Deserialize, Serialize};
 use std::sync::atomic::Ordering;
@@ -13,6 +14,8 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 /// A larger lookup reads the table on a blocking thread.
 const MAX_INLINE_KEY_COUNT: usize = 1024;
+/// A lease that starts after now arrives within this many heartbeat intervals, unless a reply is late.
+const RENEWAL_INTERVAL_COUNT: u32 = 3;
 /// Allows for a clock that runs slower on another node.
 const CLOCK_DRIFT_FACTOR: f64 = 1.1;
 
@@ -38,6 +41,29 @@ impl Control {
     pub async fn wait_for_read_barrier(&self) -> Result<(), ControlError> {
         let ticket = self.take_barrier_ticket();
         self.wait_for_barrier(|progress| progress.applied_ticket >= ticket).await
+    }
+
+    /// Like [`Self::wait_for_read_barrier`], at the end of a transfer that began at `started_at`.
+    ///
+    /// In a large cluster, the queries of all nodes would saturate the leader. So a transfer that has
+    /// already taken twice as long as a lease renewal waits for one, which costs no message.
+    pub async fn wait_for_deferred_barrier(&self, started_at: Instant) -> Result<(), ControlError> {
+        let (now, tuning) = (Instant::now(), &self.tuning);
+        let member_count = self.shared.state.borrow().membership.members.len();
+        let interval = Timeouts::new(member_count, tuning).heartbeat_interval;
+        if member_count > tuning.scale.max_direct_member_count
+            && now - started_at >= 2 * RENEWAL_INTERVAL_COUNT * interval
+        {
+            let mut lease = self.shared.lease.subscribe();
+            // The node has applied every entry that was committed before its lease's start.
+            let is_renewed =
+                |lease: &LeaseStatus| lease.expires_at > Some(now + tuning.lease_duration);
+            let renewal = async { lease.wait_for(is_renewed).await.is_ok() };
+            if timeout((RENEWAL_INTERVAL_COUNT + 1) * interval, renewal).await == Ok(true) {
+                return Ok(());
+            }
+        }
+        self.wait_for_read_barrier().await
     }
 
     fn take_barrier_ticket(&self) -> u64 {
@@ -159,18 +185,19 @@ impl Control {
         Ok(self.shared.table.read_table(|table| table.get_record(key))?.is_some())
     }
 
-    /// The doubts for which each of the tenant's publications was checked, by this node's table.
+    /// The invalidation version for which each of the tenant's publications was checked, by this
+    /// node's table.
     pub fn read_confirmations(
         &self,
         tenant: TenantId,
         keys: &[Hash],
-    ) -> Result<Vec<Doubts>, ControlError> {
+    ) -> Result<Vec<InvalidationVersion>, ControlError> {
         let keys: Vec<Hash> = keys.iter().map(|key| derive_confirmation_key(tenant, key)).collect();
         self.shared.table.read_table(|table| {
-            let mut confirmations = vec![Doubts::default(); keys.len()];
+            let mut confirmations = vec![InvalidationVersion::default(); keys.len()];
             table.read_records(&keys, |index, record| {
-                if let Value::Confirmation(doubts) = record.value {
-                    confirmations[index] = doubts;
+                if let Value::Confirmation(version) = record.value {
+                    confirmations[index] = version;
                 }
             })?;
             Ok(confirmations)
@@ -216,7 +243,7 @@ impl Control {
     async fn wait_for_entry_propagation(&self, log_index: u64, applied_at: Instant) {
         let mut lease = self.shared.lease.subscribe();
         let propagation = lease.wait_for(|lease| lease.propagated_index >= log_index);
-        let deadline = applied_at + self.lease_duration.mul_f64(CLOCK_DRIFT_FACTOR);
+        let deadline = applied_at + self.tuning.lease_duration.mul_f64(CLOCK_DRIFT_FACTOR);
         drop(timeout_at(deadline, propagation).await);
     }
 }

@@ -1,7 +1,7 @@
 //! How a node finds its cluster, and the protocol's timeouts and limits.
 
-use crate::FoundingPermit;
 use crate::suspension::read_suspended_time;
+use crate::{FoundingPermit, ImageSource};
 use hashfold_model::{Hash, NodeIndex, ScaleOptions};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -36,6 +36,8 @@ pub struct ControlOptions {
     pub peers: Vec<(NodeIndex, String)>,
     /// Lets the lowest index in `peers` found a cluster while `founding_permit` is valid.
     pub bootstrap: Option<Bootstrap>,
+    /// Supplies the first state in place of `bootstrap`, to restore a backup.
+    pub image_source: Option<Arc<dyn ImageSource>>,
     /// Every member revokes it before it sends its first message.
     pub founding_permit: Arc<dyn FoundingPermit>,
     /// Must differ at every start: it distinguishes this process and a new disk from earlier ones.
@@ -54,7 +56,16 @@ impl ControlOptions {
         founding_permit: Arc<dyn FoundingPermit>,
     ) -> Self {
         let tuning = Tuning::default();
-        Self { descriptor, peers, bootstrap, founding_permit, seed, read_suspended_time, tuning }
+        Self {
+            descriptor,
+            peers,
+            bootstrap,
+            image_source: None,
+            founding_permit,
+            seed,
+            read_suspended_time,
+            tuning,
+        }
     }
 }
 

@@ -5,8 +5,8 @@
 //! confirmation only grows, and the record of a job or a statement is invisible to the entry that wrote it and to
 //! earlier ones.
 
-use crate::{Doubts, JobEntry, Payment, RootSet, StatementState, TreeRoot};
-use hashfold_model::{Hash, JobId, NodeIndex, Outcome, StatementId, TenantId, wire};
+use crate::{InvalidationVersion, JobEntry, Payment, RootSet, StatementState, TreeRoot};
+use hashfold_model::{Coverage, Hash, JobId, NodeIndex, Outcome, StatementId, TenantId, wire};
 use hashfold_store::{Error, Result, Table, Update};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -40,7 +40,7 @@ pub enum Value {
     TenantJob(JobId),
     /// The local table holds the effects of every entry through `log_index`.
     Marker,
-    DiskLedger(Box<crate::DiskLedger>),
+    LossRegistry(Box<crate::LossRegistry>),
     Statement(StatementState),
     /// A job's n-th payment, or its n-th refund.
     Payment(Payment),
@@ -51,8 +51,8 @@ pub enum Value {
     Release,
     TreeRoot(TreeRoot),
     PinRoots(RootSet),
-    /// The doubts for which a tenant's publication was checked. Without a record, there are none.
-    Confirmation(Doubts),
+    /// The invalidation version for which a tenant's publication was checked. Zero without a record.
+    Confirmation(InvalidationVersion),
     /// The n-th payment in a tenant's queue.
     Provisional(crate::ProvisionalPayment),
     /// A tenant's n-th protection.
@@ -67,6 +67,12 @@ pub enum Value {
     Classification(u64),
     /// A job of the tenant has reached a faulted key.
     FaultDisclosure,
+    /// The coverage of a job that was accepted after its end. `FinishedJob` must not change, because
+    /// its `log_index` decides what a replayed entry sees.
+    LateCoverage(Box<Coverage>),
+    RefVersion(Box<crate::RefVersion>),
+    /// An epoch in which a tenant got an object through a share.
+    Borrowing(u64),
 }
 
 /// Names a tenant's row with the [`Value`] of the same name.
@@ -81,6 +87,10 @@ pub enum RetentionKey {
     Upload(Hash),
     Regrant(Hash),
     Classification(Hash),
+    /// This and the next have a `RefVersion`.
+    RefRoot(u64),
+    RefRequest(u128),
+    Borrowing(Hash),
 }
 
 impl RetentionKey {
@@ -97,7 +107,7 @@ pub fn derive_marker_key() -> Hash {
     derive_key(&0u8)
 }
 
-pub fn derive_disk_ledger_key() -> Hash {
+pub fn derive_loss_registry_key() -> Hash {
     derive_key(&32u8)
 }
 
@@ -119,6 +129,10 @@ pub fn derive_tenant_job_key(tenant: TenantId, ordinal: u64) -> Hash {
 
 pub fn derive_progress_key(job: JobId) -> Hash {
     derive_key(&(3u8, job))
+}
+
+pub fn derive_coverage_key(job: JobId) -> Hash {
+    derive_key(&(4u8, job))
 }
 
 pub fn derive_payment_key(job: JobId, ordinal: u32) -> Hash {

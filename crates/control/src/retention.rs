@@ -3,7 +3,7 @@
 use crate::record::{Records, RetentionKey, Value, derive_tenant_job_key};
 use crate::state::State;
 use crate::{Control, ControlError, JobEntry, Protection, RootSet, TenantRetention, TreeRoot};
-use hashfold_model::{Hash, JobId, TenantId};
+use hashfold_model::{Hash, JobId, TenantId, WriteCondition};
 use std::sync::Arc;
 
 /// A listing ends after this many expired protections in a row. They do not expire in order, since
@@ -17,19 +17,21 @@ pub struct RetentionStatus {
     /// The number of removals that have begun.
     pub epoch: u64,
     pub job_count: u64,
+    pub ref_root_count: u64,
     /// The tenant may have uploaded trees that are in no root.
     pub needs_migration: bool,
     pub retention: Arc<TenantRetention>,
 }
 
 impl RetentionStatus {
-    fn from_state(state: &State, tenant: TenantId) -> Self {
+    pub(crate) fn from_state(state: &State, tenant: TenantId) -> Self {
         let (epoch, job_count) = state
             .get_tenant(tenant)
             .map_or((0, 0), |entry| (entry.deletion_epoch, entry.job_count));
         let retention = state.retention.tenants.get(&tenant).cloned().unwrap_or_default();
         let needs_migration = !state.retention.has_only_rooted_trees && !retention.has_migrated;
-        Self { tenant, epoch, job_count, needs_migration, retention }
+        let ref_root_count = state.refs.get(&tenant).map_or(0, |refs| refs.root_count);
+        Self { tenant, epoch, job_count, ref_root_count, needs_migration, retention }
     }
 
     /// The number of removals that have ended.
@@ -39,10 +41,20 @@ impl RetentionStatus {
 
     pub fn list_roots(&self) -> RootSet {
         RootSet::from_counts(self.job_count, self.retention.tree_root_count)
+            .with_refs(self.ref_root_count)
     }
 
     pub fn list_unindexed_roots(&self) -> RootSet {
         self.list_roots().subtract_roots(&self.retention.indexed_roots)
+    }
+}
+
+impl State {
+    pub(crate) fn compute_write_condition(&self) -> WriteCondition {
+        let begun_count: u64 = self.tenants.iter().map(|tenant| tenant.deletion_epoch).sum();
+        let open_removals = self.retention.tenants.values().filter_map(|entry| entry.open_removal);
+        let removal_count = begun_count - open_removals.count() as u64;
+        WriteCondition { view_version: self.membership.version, removal_count }
     }
 }
 
@@ -56,11 +68,15 @@ impl Control {
         state.tenants.iter().map(|tenant| RetentionStatus::from_state(&state, tenant.id)).collect()
     }
 
+    pub fn compute_write_condition(&self) -> WriteCondition {
+        self.shared.state.borrow().compute_write_condition()
+    }
+
     pub fn get_expiry_clock_ms(&self) -> u64 {
         self.shared.state.borrow().retention.clock_ms
     }
 
-    fn read_row(&self, key: Hash) -> Result<Option<Value>, ControlError> {
+    pub(crate) fn read_row(&self, key: Hash) -> Result<Option<Value>, ControlError> {
         let record = self.shared.table.read_table(|table| table.get_record(key))?;
         Ok(record.map(|record| record.value))
     }
@@ -91,6 +107,14 @@ impl Control {
                 Some(epoch)
             }
             _ => None,
+        })
+    }
+
+    /// Whether the object has an `AddBorrowings` that no removal has followed.
+    pub fn is_borrowed(&self, tenant: TenantId, hash: Hash) -> Result<bool, ControlError> {
+        Ok(match self.read_row(RetentionKey::Borrowing(hash).derive_key(tenant))? {
+            Some(Value::Borrowing(epoch)) => epoch >= self.read_tombstone(tenant, hash)?,
+            _ => false,
         })
     }
 

@@ -5,6 +5,7 @@ use std::ops::Range;
 
 /// The codes of tree roots start here, and those of jobs at 0.
 const FIRST_TREE_CODE: u64 = 1 << 62;
+const FIRST_REF_CODE: u64 = 1 << 63;
 
 /// A reason to keep objects. Each kind is numbered from 0 within its tenant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -12,6 +13,8 @@ pub enum Root {
     Job(u64),
     /// The trees of one upload request.
     Trees(u64),
+    /// One version of a ref.
+    Ref(u64),
 }
 
 impl Root {
@@ -19,11 +22,16 @@ impl Root {
         match self {
             Self::Job(ordinal) => ordinal,
             Self::Trees(ordinal) => FIRST_TREE_CODE + ordinal,
+            Self::Ref(ordinal) => FIRST_REF_CODE + ordinal,
         }
     }
 
     fn decode(code: u64) -> Self {
-        code.checked_sub(FIRST_TREE_CODE).map_or(Self::Job(code), Self::Trees)
+        match code {
+            ..FIRST_TREE_CODE => Self::Job(code),
+            FIRST_TREE_CODE..FIRST_REF_CODE => Self::Trees(code - FIRST_TREE_CODE),
+            FIRST_REF_CODE.. => Self::Ref(code - FIRST_REF_CODE),
+        }
     }
 }
 
@@ -37,6 +45,12 @@ impl RootSet {
     /// The first `job_count` jobs and `tree_root_count` tree roots.
     pub fn from_counts(job_count: u64, tree_root_count: u64) -> Self {
         Self::from_ranges(vec![0..job_count, FIRST_TREE_CODE..FIRST_TREE_CODE + tree_root_count])
+    }
+
+    /// Adds the first `count` versions of refs.
+    pub fn with_refs(mut self, count: u64) -> Self {
+        self.ranges.push(FIRST_REF_CODE..FIRST_REF_CODE + count);
+        Self::from_ranges(self.ranges)
     }
 
     fn from_ranges(mut ranges: Vec<Range<u64>>) -> Self {
@@ -56,13 +70,17 @@ impl RootSet {
         self.ranges.is_empty()
     }
 
+    pub fn count_roots(&self) -> usize {
+        self.ranges.iter().map(|range| (range.end - range.start) as usize).sum()
+    }
+
     pub fn contains(&self, root: Root) -> bool {
         let code = root.encode();
         let index = self.ranges.partition_point(|range| range.end <= code);
         self.ranges.get(index).is_some_and(|range| range.contains(&code))
     }
 
-    /// Jobs and then tree roots, each oldest first.
+    /// Jobs, tree roots and then refs, each oldest first.
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = Root> + Send + use<> {
         self.ranges.clone().into_iter().flatten().map(Root::decode)
     }
@@ -84,8 +102,8 @@ impl RootSet {
         Self::from_ranges(ranges)
     }
 
-    /// Fills the narrowest gaps until at most `max_count` ranges remain. `max_count` is at least 2,
-    /// so the gap between the two kinds stays.
+    /// Fills the narrowest gaps until at most `max_count` ranges remain. `max_count` is at least the
+    /// number of kinds, so the gaps between the kinds stay.
     pub(crate) fn limit_ranges(&mut self, max_count: usize) {
         let mut gaps: Vec<_> =
             self.ranges.windows(2).map(|pair| pair[0].end..pair[1].start).collect();

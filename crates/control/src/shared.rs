@@ -1,5 +1,6 @@
 //! What the driver publishes to the rest of the node. No reader waits for the driver.
 
+use crate::backup::{BackupState, CaptureSlot};
 use crate::consensus::BarrierProgress;
 use crate::lifecycle::Lifecycle;
 use crate::state::{Faults, State};
@@ -44,6 +45,10 @@ pub struct Shared {
     pub faults: watch::Sender<Arc<Faults>>,
     /// Every fault in `faults` was committed before this time.
     pub faults_changed_at: Mutex<Instant>,
+    pub backup: watch::Sender<Arc<BackupState>>,
+    pub capture: CaptureSlot,
+    /// The node was told of a restore from a backup, and runs no job before its end.
+    awaits_restore: bool,
     pub jobs: watch::Sender<()>,
     pub lease: watch::Sender<LeaseStatus>,
     suspend_detector: SuspendDetector,
@@ -65,6 +70,7 @@ impl Shared {
         table: LocalTable,
         wakeup: Arc<Notify>,
         suspend_detector: SuspendDetector,
+        awaits_restore: bool,
     ) -> Self {
         Self {
             transport,
@@ -74,6 +80,9 @@ impl Shared {
             view: watch::Sender::default(),
             faults: watch::Sender::default(),
             faults_changed_at: Mutex::new(Instant::now()),
+            backup: watch::Sender::default(),
+            capture: CaptureSlot::default(),
+            awaits_restore,
             jobs: watch::Sender::default(),
             lease: watch::Sender::default(),
             suspend_detector,
@@ -109,7 +118,15 @@ impl Shared {
         self.view.send_replace(Arc::new(view));
     }
 
+    /// With the state or a lease, the node would run jobs whose inputs are not loaded yet.
+    fn is_restore_unexpected(&self) -> bool {
+        !self.awaits_restore && self.backup.borrow().is_restoring()
+    }
+
     pub fn publish_lease(&self, lease: LeaseStatus) {
+        if self.is_restore_unexpected() {
+            return;
+        }
         if self.is_lease_valid(&lease) && !self.has_view() {
             self.publish_view();
         }
@@ -117,6 +134,12 @@ impl Shared {
     }
 
     pub fn publish_state(&self, state: &State) {
+        if !Arc::ptr_eq(&self.backup.borrow(), &state.backup) {
+            self.backup.send_replace(state.backup.clone());
+        }
+        if self.is_restore_unexpected() {
+            return;
+        }
         // Faults go first, so a reader that sees the new state also sees its faults.
         if !Arc::ptr_eq(&self.faults.borrow(), &state.faults) {
             if self.faults.borrow().count() != state.faults.count() {

@@ -5,6 +5,9 @@
 //! pins both roots. The writer and the indexer may crash, and an open removal may be aborted.
 //! Replicas appear only as a pin that was never acknowledged and vanishes.
 
+#[path = "retention_model/bases.rs"]
+mod bases;
+
 use stateright::{Checker, Model, Property};
 
 /// Bit masks of objects.

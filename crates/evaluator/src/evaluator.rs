@@ -132,9 +132,9 @@ impl Evaluator {
     pub fn evaluate_graph(&mut self, graph: &Graph) -> Vec<(String, Evaluation)> {
         let hashes = self.add_graph(graph);
         self.start_job();
-        let outputs = graph.labels().iter().filter(|label| label.is_output);
+        let outputs = graph.labels().iterate_outputs();
         outputs
-            .map(|label| (label.name.clone(), self.evaluate_root(hashes[label.step as usize])))
+            .map(|label| (label.name.to_owned(), self.evaluate_root(hashes[label.step as usize])))
             .collect()
     }
 

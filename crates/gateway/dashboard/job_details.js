@@ -34,7 +34,7 @@ export async function loadDetails(link, doubtCount, previous, jobList) {
   if (known.isFinal && known.version === version) return known;
   try {
     const [job, timeline] = await Promise.all([
-      isFinished(status) ? fetchJson(`jobs/${id}/summary`) : status,
+      fetchJson(`jobs/${id}/summary`),
       fetchJson(`jobs/${id}/timeline`),
     ]);
     // While a job has no coordinator, its timeline is empty.

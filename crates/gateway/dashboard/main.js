@@ -1,6 +1,8 @@
 // Signs the viewer in, polls the API, and marks what is out of date.
 
+import { renderRefs, renderShares } from "./access_views.js";
 import { fetchJson, fetchResponse, forgetToken, hasToken, storeToken } from "./api.js";
+import { loadComparison } from "./comparison_view.js";
 import { createElement } from "./elements.js";
 import { loadDetails } from "./job_details.js";
 import { JobList } from "./job_list.js";
@@ -16,8 +18,8 @@ const STALENESS_INTERVAL_MS = 250;
 const getElement = (id) => document.getElementById(id);
 
 const jobList = new JobList();
-const [readinessPoller, nodePoller, accountPoller, listPoller, detailsPoller] = Array.from(
-  { length: 5 },
+const [readinessPoller, nodePoller, accountPoller, listPoller, detailsPoller, accessPoller] = Array.from(
+  { length: 6 },
   () => new Poller(),
 );
 const SECTION_POLLERS = {
@@ -25,6 +27,8 @@ const SECTION_POLLERS = {
   jobs: listPoller,
   job: detailsPoller,
   timeline: detailsPoller,
+  refs: accessPoller,
+  shares: accessPoller,
   faults: accountPoller,
   bill: accountPoller,
 };
@@ -35,6 +39,7 @@ let tenants = [];
 let faultCount = 0;
 let page = null;
 let details = {};
+let needsScroll = location.hash.length > 1;
 
 function showSection(id, children) {
   if (hasToken()) patchChildren(getElement(id), children);
@@ -56,6 +61,11 @@ function showJobs() {
   if (page) showSection("jobs", renderJobs(page, details.job?.job, tenants.length > 1));
   getElement("newer").disabled = !jobList.hasNewerPage();
   getElement("older").disabled = !jobList.hasOlderPage();
+  // The sections above the linked job move it until they have loaded.
+  if (needsScroll && nodes && page && details.link) {
+    needsScroll = false;
+    getElement("job").closest("section").scrollIntoView();
+  }
 }
 
 function showDetails() {
@@ -112,6 +122,16 @@ async function refreshFaultsAndBill() {
   getElement("tenant")?.toggleAttribute("hidden", tenants.length < 2);
 }
 
+async function refreshAccess() {
+  const name = getElement("ref-name")?.value.trim();
+  const refs = await fetchJson(name ? `refs/${encodeURIComponent(name)}/versions` : "refs").catch((error) => {
+    if (error.status !== 400 && error.status !== 404) throw error;
+    return [];
+  });
+  showSection("refs", renderRefs(refs, name ? "No ref has this name." : "No refs."));
+  showSection("shares", renderShares((await fetchJson("shares")).shares));
+}
+
 async function refreshJobs() {
   const previousLink = getLink();
   page = (await jobList.loadPage()) ?? page;
@@ -160,6 +180,10 @@ function startDashboard() {
   addListListener("tenant", "change", applyFilter);
   addListListener("newer", "click", () => jobList.selectNewerPage());
   addListListener("older", "click", () => jobList.selectOlderPage());
+  getElement("ref-name").addEventListener("input", () => accessPoller.requestRefresh());
+  getElement("compare").addEventListener("click", async () =>
+    showSection("comparison", await loadComparison(getElement("earlier-job").value.trim(), details.job?.job)),
+  );
   window.addEventListener("hashchange", () => {
     // The previous job must not pass for the linked one while that loads.
     details = { message: "Loading…" };
@@ -173,6 +197,7 @@ function startDashboard() {
   readinessPoller.poll(async () => (await fetchResponse("ready")).text(), JOB_INTERVAL_MS, handleError);
   nodePoller.poll(refreshNodes, CLUSTER_INTERVAL_MS, handleError);
   accountPoller.poll(refreshFaultsAndBill, CLUSTER_INTERVAL_MS, handleError);
+  accessPoller.poll(refreshAccess, CLUSTER_INTERVAL_MS, handleError);
   listPoller.poll(refreshJobs, JOB_INTERVAL_MS, handleError);
   detailsPoller.poll(refreshDetails, JOB_INTERVAL_MS, handleError);
   setInterval(showStaleness, STALENESS_INTERVAL_MS);

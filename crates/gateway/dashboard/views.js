@@ -105,6 +105,9 @@ export function renderBill(tenants, usage) {
     createTextColumn("Tenant", (tenant) => tenant.name),
     createNumberColumn("Jobs", "job_count"),
     createNumberColumn("Credits", "price"),
+    createNumberColumn("This month", "current_month_price"),
+    createNumberColumn("Monthly limit", "monthly_credits", (limit) => (limit === null ? "none" : formatCount(limit))),
+    createNumberColumn("Weight", "weight"),
   ];
   const byPrice = (first, second) => second.price - first.price;
   const sortedTenants = tenants.toSorted(byPrice);
@@ -112,7 +115,7 @@ export function renderBill(tenants, usage) {
   if (!usage?.procedures?.length) return totals;
   const itemColumns = [
     createTextColumn("Procedure", (item) => createElement("code", {}, item.procedure.slice(0, 16))),
-    createNumberColumn("Executions", "execution_count"),
+    createNumberColumn("Paid executions", "execution_count"),
     createNumberColumn("Fuel", "fuel"),
     createNumberColumn("Read", "input_bytes", formatBytes),
     createNumberColumn("Written", "output_bytes", formatBytes),

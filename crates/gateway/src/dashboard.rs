@@ -11,10 +11,12 @@ const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; c
 const SCRIPT_TYPE: &str = "text/javascript; charset=utf-8";
 
 /// Each file's path, media type and contents.
-const FILES: [(&str, &str, &str); 11] = [
+const FILES: [(&str, &str, &str); 13] = [
     ("/", "text/html; charset=utf-8", include_str!("../dashboard/index.html")),
     ("/dashboard/style.css", "text/css; charset=utf-8", include_str!("../dashboard/style.css")),
     ("/dashboard/main.js", SCRIPT_TYPE, include_str!("../dashboard/main.js")),
+    ("/dashboard/access_views.js", SCRIPT_TYPE, include_str!("../dashboard/access_views.js")),
+    ("/dashboard/comparison_view.js", SCRIPT_TYPE, include_str!("../dashboard/comparison_view.js")),
     ("/dashboard/api.js", SCRIPT_TYPE, include_str!("../dashboard/api.js")),
     ("/dashboard/poller.js", SCRIPT_TYPE, include_str!("../dashboard/poller.js")),
     ("/dashboard/patch.js", SCRIPT_TYPE, include_str!("../dashboard/patch.js")),

@@ -4,6 +4,7 @@ use axum::http::header::{RETRY_AFTER, WWW_AUTHENTICATE};
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
+use hashfold_backup::BackupError;
 use hashfold_client::api::{ErrorBody, ErrorCode};
 use hashfold_control::{ControlError, Rejection};
 use hashfold_model::Hash;
@@ -66,7 +67,8 @@ impl ApiError {
                 Self::new(ErrorCode::NotFound, format!("{subject} was not found"))
             }
             JobError::Conflict => {
-                let options = "its graph, execute_twice, budget or expire_after_ms differs";
+                let options =
+                    "its graph, attachments, execute_twice, budget or expire_after_ms differs";
                 let message = format!("{subject} names a different submission: {options}");
                 Self::new(ErrorCode::Conflict, message)
             }
@@ -79,9 +81,11 @@ impl ApiError {
                 ..Self::new(ErrorCode::Overloaded, "the cluster is overloaded")
             },
             JobError::Lost(message) => Self::new(ErrorCode::Lost, message),
-            JobError::StorageQuotaExceeded(message) => Self::new(ErrorCode::QuotaExceeded, message),
+            JobError::StorageQuotaExceeded(message) | JobError::MonthlyLimitReached(message) => {
+                Self::new(ErrorCode::QuotaExceeded, message)
+            }
             JobError::Released(_) => Self::new(ErrorCode::NotFound, format!("{subject}: {error}")),
-            JobError::Unfinished(_) => Self::new(ErrorCode::Conflict, error),
+            JobError::Unfinished(_) | JobError::Refused(_) => Self::new(ErrorCode::Conflict, error),
             JobError::TooLarge(message) => Self::new(ErrorCode::TooLarge, message),
             JobError::Unavailable(message) => Self::from_unavailability(message),
         }
@@ -123,6 +127,24 @@ impl From<StoreError> for ApiError {
                 Self::new(ErrorCode::TooLarge, cause)
             }
             StoreError::Body(_) => Self::from_invalid_input(error),
+        }
+    }
+}
+
+impl From<BackupError> for ApiError {
+    fn from(error: BackupError) -> Self {
+        match error {
+            BackupError::Unavailable(message) => Self::from_unavailability(message),
+            BackupError::Invalid(message) => Self::from_invalid_input(message),
+        }
+    }
+}
+
+impl From<ApiError> for BackupError {
+    fn from(ApiError { body, .. }: ApiError) -> Self {
+        match body.code {
+            ErrorCode::Unavailable => Self::Unavailable(body.error),
+            _ => Self::Invalid(body.error),
         }
     }
 }

@@ -8,7 +8,6 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use hashfold_client::api::binary;
 use serde::{Serialize, de::DeserializeOwned};
-use std::convert::Infallible;
 
 pub struct Path<T>(pub T);
 
@@ -39,16 +38,29 @@ impl<S: Sync, T: DeserializeOwned> FromRequestParts<S> for Query<T> {
 pub struct Formats {
     pub is_request_binary: bool,
     pub is_response_binary: bool,
+    /// The newest layout of binary replies that the client decodes.
+    pub reply_version: u16,
 }
 
 impl<S: Sync> FromRequestParts<S> for Formats {
-    type Rejection = Infallible;
+    type Rejection = ApiError;
 
-    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Infallible> {
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self> {
         let is_binary = |name: HeaderName| {
             parts.headers.get(name).is_some_and(|value| value == binary::MEDIA_TYPE)
         };
+        let name = binary::REPLY_VERSION_HEADER;
+        let reply_version = match parts.headers.get(name) {
+            None => 1,
+            Some(value) => (value.to_str().ok().and_then(|text| text.parse().ok()))
+                .filter(|version| *version > 0)
+                .ok_or_else(|| {
+                    let message = format!("the header {name} is {value:?}, expected 1 to 65535");
+                    ApiError::from_invalid_input(message)
+                })?,
+        };
         Ok(Self {
+            reply_version,
             is_request_binary: is_binary(CONTENT_TYPE),
             is_response_binary: is_binary(ACCEPT),
         })

@@ -18,7 +18,7 @@ mod metrics;
 mod routes;
 mod storage_quota;
 
-pub use buckets::BucketEndpoint;
+pub use buckets::{BucketEndpoint, S3Provider};
 pub use limits::GatewayOptions;
 pub use routes::describe_api;
 

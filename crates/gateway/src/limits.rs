@@ -25,6 +25,7 @@ pub struct GatewayOptions {
     pub max_submissions_per_second: u32,
     /// The S3 servers that this node may contact for a tenant.
     pub bucket_endpoints: Vec<crate::BucketEndpoint>,
+    pub backup: Option<Arc<hashfold_backup::Backup>>,
 }
 
 impl Default for GatewayOptions {
@@ -37,6 +38,7 @@ impl Default for GatewayOptions {
             buffer_budget_bytes: 1 << 30,
             max_submissions_per_second: 5000,
             bucket_endpoints: Vec::new(),
+            backup: None,
         }
     }
 }

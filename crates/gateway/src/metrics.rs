@@ -137,6 +137,11 @@ fn register_worker_metrics(registry: &mut Registry, node: &Node) {
             ("slots", "Execution slots", load.slot_count.into()),
             ("slots_busy", "Slots that execute a step", load.busy_slot_count.into()),
             ("runnable_steps", "Steps that wait only for a slot", load.runnable_step_count),
+            (
+                "graph_bytes",
+                "Estimated memory of graphs, partitions and assigned steps",
+                load.graph_bytes,
+            ),
         ],
     );
     register_counters(
@@ -145,6 +150,11 @@ fn register_worker_metrics(registry: &mut Registry, node: &Node) {
             ("executions", "Steps run, repetitions included", load.execution_count),
             ("preemptions", "Executions cancelled to free a slot or memory", load.preemption_count),
             ("execution_timeouts", "Executions retried after their timeout", load.timeout_count),
+            (
+                "delayed_submissions",
+                "Submissions that waited for memory",
+                load.delayed_submission_count,
+            ),
             ("relocations", "Steps moved from here to their awaited values", load.relocation_count),
         ],
     );

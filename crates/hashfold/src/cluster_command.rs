@@ -1,5 +1,6 @@
 //! `hashfold cluster`: local clusters, and the membership of any cluster.
 
+mod bucket_restore;
 mod credentials;
 mod launch;
 mod process;
@@ -17,6 +18,7 @@ use crate::node_command::{
     DEVELOPMENT_NOTICE, MAX_SLOT_COUNT, create_private_directory, raise_file_limit,
 };
 use anyhow::{Context, Result, ensure};
+use bucket_restore::RestoreArguments;
 use clap::{Subcommand, value_parser};
 use hashfold_client::{ClusterDirectory, CredentialsDirectory};
 use hashfold_control::FoundingPermit;
@@ -37,6 +39,8 @@ pub enum ClusterCommand {
         /// Concurrent executions on each node [default: the cores, divided among the nodes]
         #[arg(long, value_parser = value_parser!(u32).range(1..=i64::from(MAX_SLOT_COUNT)))]
         slots: Option<u32>,
+        #[command(flatten)]
+        restore: RestoreArguments,
     },
     /// List the nodes with their health and free space
     Status,
@@ -44,6 +48,9 @@ pub enum ClusterCommand {
     OkToStop {
         /// The node [default: any one node]
         index: Option<NodeIndex>,
+        /// Answer for all nodes of this failure domain at once
+        #[arg(long, value_name = "NAME", conflicts_with = "index")]
+        failure_domain: Option<String>,
         /// How long to wait for the answer to become yes
         #[arg(long, value_name = "SECONDS", default_value_t = 5)]
         wait: u32,
@@ -86,13 +93,13 @@ pub fn run_cluster_command(global: &GlobalOptions, command: ClusterCommand) -> R
         global.cluster.as_deref().context("this command needs --cluster DIR or HASHFOLD_CLUSTER")
     };
     match command {
-        ClusterCommand::Up { nodes, slots } => {
-            runtime.block_on(start_cluster(get_path()?, nodes, slots))?;
+        ClusterCommand::Up { nodes, slots, restore } => {
+            runtime.block_on(start_cluster(get_path()?, nodes, slots, restore))?;
         }
         ClusterCommand::Status => return runtime.block_on(status::print_status(global)),
-        ClusterCommand::OkToStop { index, wait } => {
+        ClusterCommand::OkToStop { index, failure_domain, wait } => {
             let timeout = Duration::from_secs(wait.into());
-            return runtime.block_on(stopping::check_stop(global, index, timeout));
+            return runtime.block_on(stopping::check_stop(global, index, failure_domain, timeout));
         }
         ClusterCommand::AcknowledgeLoss => {
             runtime.block_on(async { anyhow::Ok(connect(global)?.acknowledge_loss().await?) })?;
@@ -174,6 +181,7 @@ async fn start_cluster(
     path: &Path,
     node_count: Option<u32>,
     slot_count: Option<u32>,
+    restore: RestoreArguments,
 ) -> Result<()> {
     create_private_directory(path)?;
     if path.read_dir()?.next().is_none() {
@@ -184,6 +192,7 @@ async fn start_cluster(
     let is_new = !path.join(ClusterDirectory::MANIFEST).exists();
     let mut directory =
         if is_new { ClusterDirectory::new(path) } else { ClusterDirectory::open(path) }?;
+    restore.check_directory(&directory, is_new)?;
     if is_new && !credentials::has_credentials(&directory.get_credentials()) {
         credentials::create_credentials(&directory.get_credentials())?;
     }
@@ -199,7 +208,8 @@ async fn start_cluster(
         (get_next_index(&directory)..).filter(is_unused).take(added_count).collect();
     process::assign_ports(&mut directory, &added)?;
     directory.slot_count = slot_count.or(directory.slot_count);
-    if is_new && !has_node_data(&directory) {
+    let founds_cluster = is_new && !has_node_data(&directory);
+    if founds_cluster {
         PermitFile::new(&directory.get_credentials()).create()?;
     }
     require_data_or_permit(&directory)?;
@@ -209,14 +219,20 @@ async fn start_cluster(
     let indexes = list_indexes(&directory);
     let was_stopped = |index: &&NodeIndex| directory.find_process(**index).is_none();
     let started: Vec<_> = indexes.iter().filter(was_stopped).copied().collect();
-    let members = match Launch::new(path, &directory, &indexes).wait_until_ready().await {
+    let mut launch = Launch::new(path, &directory, &indexes);
+    launch.restore_arguments = restore.list_node_arguments();
+    let members = match launch.wait_until_ready().await {
         Ok(members) => members,
         Err(error) => {
             process::stop_nodes(&directory, &started)?;
+            if founds_cluster {
+                restore.discard_unfounded_cluster(path)?;
+            }
             return Err(error);
         }
     };
     indexes.into_iter().filter(|index| !members.contains(index)).for_each(report_removal);
+    restore.report_restore(path).await?;
     eprintln!("The cluster in {} is up. Nodes: {}.", path.display(), members.len());
     if members.len() < MIN_PRODUCTION_NODE_COUNT {
         eprintln!("note: {DEVELOPMENT_NOTICE}");

@@ -6,7 +6,7 @@ use anyhow::{Context, anyhow, ensure};
 use bytes::Bytes;
 use hashfold_client::api::ErrorCode;
 use hashfold_client::graph_file::{GraphFile, Retention, read_graph_file, read_graph_stream};
-use hashfold_client::{ClientError, hash_paths, resolve_files};
+use hashfold_client::{Client, ClientError, LocalObject, hash_paths, resolve_files};
 use hashfold_model::{Graph, Hash};
 use libc::STDIN_FILENO;
 use serde::Serialize;
@@ -36,6 +36,12 @@ impl GraphSource {
         Ok(Self { path: path.into(), directory: directory.into(), bytes: bytes.into() })
     }
 
+    /// Puts a `hash` line in place of each `ref` line.
+    pub async fn resolve_refs(self, client: &Client) -> anyhow::Result<Self> {
+        let bytes = client.resolve_ref_lines(self.bytes.clone()).await;
+        Ok(Self { bytes: bytes.map_err(|error| self.explain_error(error))?, ..self })
+    }
+
     pub fn parse(&self) -> anyhow::Result<GraphFile<'_>> {
         GraphFile::parse(&self.bytes).map_err(|error| self.explain_error(error.into()))
     }
@@ -53,6 +59,11 @@ impl GraphSource {
 
     /// Builds the graph with the hashes of its files, which are not uploaded.
     pub fn build_offline(&self, retention: Retention) -> anyhow::Result<Graph> {
+        Ok(self.hash_files(retention)?.0)
+    }
+
+    /// Like [`Self::build_offline`], and also returns the files' objects.
+    pub fn hash_files(&self, retention: Retention) -> anyhow::Result<(Graph, Vec<LocalObject>)> {
         let mut file = self.parse_with_steps()?;
         let files = file.list_files();
         if let Some(url) = files.iter().find(|file| hashfold_client::is_bucket_url(file.path)) {
@@ -60,9 +71,9 @@ impl GraphSource {
             return Err(self.explain_error(file.create_error(url.line, message).into()));
         }
         let paths: Vec<_> = files.iter().map(|file| self.directory.join(file.path)).collect();
-        resolve_files(&mut file, hash_paths(&paths, &|_| {}))
+        let (_, objects) = resolve_files(&mut file, hash_paths(&paths, &|_| {}))
             .map_err(|error| self.explain_error(error))?;
-        self.convert_file(file, retention)
+        Ok((self.convert_file(file, retention)?, objects))
     }
 
     /// Adds the file's path to an error about a line, and the line to an unknown hash.
@@ -91,8 +102,8 @@ pub fn print_hashes(path: &Path, is_json: bool) -> anyhow::Result<ExitStatus> {
     let graph = GraphSource::read(path)?.build_offline(Retention::Outputs)?;
     let hashes = graph.compute_hashes();
     let mut output = Output::new(is_json);
-    for label in graph.labels() {
-        let (name, computation) = (&*label.name, hashes[label.step as usize]);
+    for label in graph.labels().iter() {
+        let (name, computation) = (label.name, hashes[label.step as usize]);
         output.write_record(&Record { name, computation }, || format!("{computation}  {name}"))?;
     }
     output.flush()?;

@@ -1,5 +1,6 @@
 //! `hashfold node`: runs one node in the foreground until SIGTERM or SIGINT.
 
+mod backups;
 mod configuration;
 #[cfg(feature = "fault-injection")]
 mod fault_injection;
@@ -28,7 +29,6 @@ use hashfold_sandbox::{
 use hashfold_store::RealDisk;
 use hashfold_transport::Tasks;
 use hashfold_transport::tls::{Credentials, PROTOCOL_VERSION, TlsOptions, start_transport};
-use rustix::process::{Resource, getrlimit, setrlimit};
 use std::io::IsTerminal;
 use std::os::unix::fs::DirBuilderExt;
 use std::os::unix::process::CommandExt;
@@ -56,7 +56,7 @@ pub fn run_node(arguments: NodeArguments) -> Result<ExitStatus> {
         tracing::warn!(%error, "cannot reserve the resident heap");
     }
     crate::allocator::allow_arenas();
-    if configuration.slot_count <= 1 || is_small {
+    if is_small {
         #[cfg(target_os = "linux")]
         disable_huge_pages();
     } else {
@@ -101,10 +101,7 @@ fn start_logging(format: LogFormat) -> Result<()> {
 
 /// A node holds up to six sockets for each peer.
 pub fn raise_file_limit() {
-    let mut limit = getrlimit(Resource::Nofile);
-    // macOS reports no maximum, but refuses more than OPEN_MAX.
-    limit.current = limit.maximum.or(limit.current.max(Some(10_240)));
-    if let Err(error) = setrlimit(Resource::Nofile, limit) {
+    if let Err(error) = hashfold_client::raise_file_limit() {
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
 }
@@ -232,10 +229,13 @@ fn create_node_options(
         prefetch_budget_bytes: (configuration.prefetch_budget_bytes)
             .unwrap_or(defaults.prefetch_budget_bytes),
         step_memory_bytes: configuration.memory.step_bytes,
+        core_count: get_core_count(),
         graph_memory_bytes: configuration.memory.graph_bytes,
         memory_pressure_bytes: configuration.memory.pressure_bytes,
         measure_memory_bytes: memory::measure_anonymous_bytes,
         release_freed_memory: crate::allocator::release_freed_memory,
+        #[cfg(target_os = "linux")]
+        prepare_heap: resident_heap::prepare_heap,
         initialize_execution_thread: lower_thread_priority,
         processor: Arc::new(crate::processor::RealProcessor),
         execution_timeout: configuration.execution_timeout.unwrap_or(defaults.execution_timeout),
@@ -266,6 +266,7 @@ async fn serve(configuration: &Configuration) -> Result<()> {
         ca_key_pem: directory.read_file(CredentialsDirectory::CA_KEY)?,
     };
     let signer = identity::create_signer(&credentials)?;
+    let backup_key = identity::create_backup_key(&credentials)?;
     create_private_directory(data_directory)?;
     let disk = RealDisk::open(data_directory.join("store"))?;
     identity::claim_data_directory(data_directory, *index, &credentials)?;
@@ -294,21 +295,46 @@ async fn serve(configuration: &Configuration) -> Result<()> {
     let tls =
         TlsOptions { index: *index, address, credentials, protocol_version: PROTOCOL_VERSION };
     let transport = start_transport(tls, peer_listener, &tasks)?;
-    let node = Node::start(options, Arc::new(disk), transport, tasks.clone(), engine).await?;
+    let mut termination = std::pin::pin!(async {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    });
+    let (disk, node_tasks) = (Arc::new(disk), tasks.clone());
+    let start = backups::start_node(
+        configuration,
+        backup_key,
+        options,
+        disk,
+        transport,
+        node_tasks,
+        engine,
+    );
+    // A restore can take hours.
+    let (node, backup) = tokio::select! {
+        result = start => result?,
+        () = &mut termination => return Ok(()),
+    };
+    let control = node.control().clone();
     #[cfg(target_os = "linux")]
     resident_heap::start_populating(node.store().clone())?;
     tasks.spawn(log_readiness(node.clone()));
 
     let bucket_endpoints = configuration.bucket_endpoints.clone();
-    let options = hashfold_gateway::GatewayOptions { bucket_endpoints, ..Default::default() };
+    let options = hashfold_gateway::GatewayOptions {
+        bucket_endpoints,
+        backup: Some(backup),
+        ..Default::default()
+    };
     let router = hashfold_gateway::create_router(node, signer, options);
     let (stop_sender, stop_receiver) = tokio::sync::oneshot::channel::<()>();
     let shutdown = async move { drop(stop_receiver.await) };
     let mut server = tokio::spawn(listener::serve_api(api_listener, api_tls, router, shutdown));
     tokio::select! {
         result = &mut server => return result?.context("the HTTP server failed"),
-        _ = terminate.recv() => {}
-        _ = interrupt.recv() => {}
+        error = backups::wait_for_unfinished_restore(&control) => return Err(error),
+        () = termination => {}
     }
     tracing::info!("stopping");
     drop(stop_sender);

@@ -124,9 +124,10 @@ pub fn format_status(status: &JobStatus) -> String {
     let label = status.label.as_ref().map(|label| format!("; label {label:?}")).unwrap_or_default();
     format!(
         "job {job} {}{}: {steps} steps, {execution_count} executions, {memo_hit_count} memo hits, \
-         {transfers}{price} credits{label}{}",
+         {transfers}{price} credits{label}{}{}",
         state.as_str(),
         if status.is_released { " and released" } else { "" },
+        status.attachments.map(|hash| format!("; attachments {hash}")).unwrap_or_default(),
         waiting.unwrap_or_default(),
     )
 }

@@ -1,6 +1,6 @@
 //! Measures this machine's CPU with the kernel's clocks.
 
-use hashfold_node::Processor;
+use hashfold_node::{CpuTimes, Processor};
 use std::hint::black_box;
 use std::time::{Duration, Instant};
 
@@ -18,6 +18,12 @@ fn read_clock(clock: libc::clockid_t) -> Option<Duration> {
     // SAFETY: `time` is writable. The clock of a thread that has ended yields an error.
     let status = unsafe { libc::clock_gettime(clock, &mut time) };
     (status == 0).then(|| Duration::new(time.tv_sec as u64, time.tv_nsec as u32))
+}
+
+/// The sum of `idle` and `iowait` in the text of /proc/stat, whose unit is 10 ms.
+fn parse_idle_time(text: &str) -> Option<Duration> {
+    let mut ticks = text.split_whitespace().skip(4).map(|word| word.parse::<u64>().ok());
+    Some(Duration::from_millis(10 * (ticks.next()?? + ticks.next()??)))
 }
 
 impl Processor for RealProcessor {
@@ -44,11 +50,30 @@ impl Processor for RealProcessor {
         (fuel as f64 / duration.as_secs_f64()) as u64
     }
 
+    fn read_cpu_times(&self) -> Option<CpuTimes> {
+        // Some sandboxes count nothing there, and no real host has never been idle.
+        let idle = parse_idle_time(&std::fs::read_to_string("/proc/stat").ok()?)
+            .filter(|time| !time.is_zero())?;
+        Some(CpuTimes { process: read_clock(libc::CLOCK_PROCESS_CPUTIME_ID)?, idle })
+    }
+
     #[cfg(target_os = "linux")]
     fn create_thread_clock(&self) -> Option<hashfold_node::ThreadClock> {
         let mut clock = 0;
         // SAFETY: the calling thread exists, and `clock` is writable.
         let status = unsafe { libc::pthread_getcpuclockid(libc::pthread_self(), &mut clock) };
         (status == 0).then(|| std::sync::Arc::new(move || read_clock(clock)) as _)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn idle_time_includes_waits_for_the_disk_but_no_stolen_time() {
+        let text = "cpu  1 2 3 400 50 6 7 8000 0 0\ncpu0 1 2 3 4 5 6 7 8 0 0\n";
+        assert_eq!(parse_idle_time(text), Some(Duration::from_millis(4500)));
+        assert_eq!(parse_idle_time("cpu  1 2 3"), None);
     }
 }

@@ -44,7 +44,7 @@ impl ClosureSource for ReplayedResult {
 fn convert_error(error: ReplayError) -> anyhow::Error {
     let status = match error {
         ReplayError::Mismatch { .. } => ExitStatus::DeterminismFault,
-        ReplayError::Aborted(_) => ExitStatus::StepFailed,
+        ReplayError::Aborted(_) | ReplayError::FailedStep { .. } => ExitStatus::StepFailed,
         ReplayError::LimitReached(_) => {
             let error = anyhow!("{error}; pass --unlimited if you trust the bundle to finish");
             return error.context(ExitStatus::StepFailed);

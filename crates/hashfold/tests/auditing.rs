@@ -176,6 +176,24 @@ fn receipt_shows_only_published_results_and_every_node_has_the_key() {
 }
 
 #[test]
+fn exported_failure_replays_without_a_cluster() {
+    let audit = Audit::start();
+    let mut graph = create_graph();
+    graph.add_step("broken", "exit 7 diagnostic", &["part"]).add_step("last", "sum", &["broken"]);
+    audit.run_graph(&graph).expect_status(1);
+    let key = audit.run_command(&["receipt-key"]).get_last_record();
+    let [broken, last] = ["broken", "last"].map(|name| audit.get_computation(name));
+    audit.run_command(&["export", &last, "--ancestry", "-o", "bundle"]).expect_status(1);
+    audit.cluster.kill_all_nodes();
+
+    let workspace = &audit.cluster.workspace;
+    let stderr = workspace.run_command(&["replay", "bundle"]).expect_status(1).stderr;
+    assert!(stderr.contains(&broken) && stderr.contains("diagnostic"), "{stderr}");
+    let arguments = ["replay", "bundle", "--public-key", get_text(&key, "public_key")];
+    workspace.run_command(&arguments).expect_status(2);
+}
+
+#[test]
 fn receipt_states_the_fuel_of_an_execution_that_its_job_took_from_another() {
     const ITERATION_COUNT: u64 = 10_000_000;
     let audit = Audit::start();
@@ -234,6 +252,24 @@ fn provenance_finds_sources_uses_and_first_differences() {
     let expected = json!([["size", ["/in/0"]], ["whole", ["args"]], ["new", ["added"]]]);
     assert_eq!(audit.list_fields(&["diff", jobs[0], jobs[1]], &["name", "causes"]), expected);
     assert_eq!(audit.list_fields(&["diff", jobs[0], jobs[0]], &["name"]), json!([]));
+}
+
+#[test]
+fn a_comparison_lists_an_output_that_a_step_reads_beside_a_metadata_file() {
+    let audit = Audit::start();
+    let jobs = ["1", "2"].map(|text| {
+        let mut graph = GraphText::new();
+        graph
+            .add_line(json!({"name": "metadata", "text": "{}"}))
+            .add_step("total", &format!("echo {text}"), &[])
+            .set_key("output", true)
+            .add_step("report", "echo done", &[])
+            .set_key("mounts", json!({"/in/metadata.json": "metadata", "/in/total": "total"}))
+            .set_key("output", true);
+        get_text(&audit.run_graph(&graph).expect_status(0).get_last_record(), "job").to_owned()
+    });
+    let changes = audit.list_fields(&["diff", &jobs[0], &jobs[1], "--values"], &["name", "change"]);
+    assert_eq!(changes, json!([["total", "changed"], ["report", "equal"]]));
 }
 
 /// Runs `command`, which must succeed, and returns the highest resident memory that it reported.

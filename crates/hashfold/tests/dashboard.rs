@@ -327,6 +327,33 @@ fn a_running_step_occupies_one_slot_throughout_and_under_every_coordinator() {
 
 #[test]
 #[ignore = "needs chromedriver"]
+fn a_failed_step_is_shown_while_its_job_runs_and_a_restart_leaves_an_unknown_period() {
+    let browser = Browser::start();
+    let cluster = Cluster::start(1);
+    let mut graph = GraphText::new();
+    graph.add_step("parse", "exit 7 bad row", &[]).add_step("loop", "spin forever", &[]);
+    graph.set_key("limits", json!({"fuel": 1u64 << 60})).write_file(&cluster.workspace, "graph");
+    let job = cluster.submit_job("graph");
+    let timeline = wait_for_timeline(&cluster, 0, &job, "executing_us", 100_000);
+    assert_eq!(get_count(&timeline, "unknown_us"), 0);
+
+    cluster.kill_nodes(&[0]);
+    cluster.restart();
+    let timeline = wait_for_timeline(&cluster, 0, &job, "unknown_us", 1);
+    let unknown_us = get_count(&timeline, "unknown_us");
+    let mut intervals = timeline["intervals"].as_array().unwrap().iter();
+    assert!(intervals.all(|interval| get_count(interval, "start_us") >= unknown_us), "{timeline}");
+    open_dashboard(&browser, &cluster, 0);
+    browser.wait_for_text("#timeline", "unknown: the first");
+    let text = browser.wait_for_text("#job", "bad row");
+    assert!(text.contains("step \"parse\" failed") && text.contains("not yet"), "{text}");
+    cluster.expect_success(&["cancel", &job]);
+    let text = browser.wait_for_text("#job", "cancelled");
+    assert!(text.contains("bad row"), "{text}");
+}
+
+#[test]
+#[ignore = "needs chromedriver"]
 fn the_panel_follows_another_tenants_job_through_its_cancellation_and_release() {
     let browser = Browser::start();
     let cluster = Cluster::start(1);
@@ -410,4 +437,42 @@ fn a_name_cannot_reverse_the_text_after_it() {
         text.contains(r"“re\u{2069}\u{202e}port” failed") && !text.contains('\u{202e}'),
         "{text}"
     );
+}
+
+#[test]
+#[ignore = "needs chromedriver"]
+fn refs_shares_and_a_comparison_are_shown() {
+    let (cluster, browser) = (Cluster::start(1), Browser::start());
+    let run_job = |text: &str| {
+        GraphText::new()
+            .add_step("total", &format!("echo {text}"), &[])
+            .write_file(&cluster.workspace, "graph.jsonl");
+        let output = cluster.expect_success(&["run", "graph.jsonl"]);
+        cluster.expect_success(&[
+            "ref",
+            "set",
+            "audit/tas",
+            get_text(&output.find_record("total"), "result"),
+        ]);
+        get_text(&output.get_last_record(), "job").to_owned()
+    };
+    let jobs = ["first", "second"].map(run_job);
+    cluster.create_token("regulator", "auditor");
+    cluster.expect_success(&["share", &jobs[0], "--with", "regulator"]);
+    open_dashboard(&browser, &cluster, 0);
+    assert!(browser.wait_for_text("#shares", "regulator").contains(&jobs[0]));
+    browser.wait_for_text("#refs", "audit/tas");
+    browser.type_text("#ref-name", "audit/tas");
+    browser.wait_for_condition("document.querySelectorAll('#refs tbody tr').length === 2");
+    browser.wait_for_text("#job", &jobs[1]);
+    browser.type_text("#earlier-job", &jobs[0]);
+    browser.click_element("#compare");
+    assert!(browser.wait_for_text("#comparison", "changed").contains("total: args"));
+
+    let link = format!("history.replaceState(null, '', '#{}')", jobs[0]);
+    browser.run_script(&format!(
+        "history.scrollRestoration = 'manual'; scrollTo(0, 0); {link}; location.reload()"
+    ));
+    browser.wait_for_text("#job", &jobs[0]);
+    browser.wait_for_condition("scrollY > 0");
 }

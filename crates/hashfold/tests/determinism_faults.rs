@@ -90,6 +90,9 @@ fn injected_corruption_is_a_determinism_fault() {
         let record = output.find_record(name);
         cluster.run_command(&["verify", get_text(&record, "computation")]).expect_status(3);
     }
-    let text = browser.wait_for_text("#job", "“tree” has a determinism fault");
-    assert!(text.contains("“blob”") && text.contains("executions disagreed"), "{text}");
+    // A sampled check can fault either output before `verify` does, so the page may show one first.
+    for name in ["blob", "tree"] {
+        browser.wait_for_text("#job", &format!("“{name}” has a determinism fault"));
+    }
+    browser.wait_for_text("#job", "executions disagreed");
 }

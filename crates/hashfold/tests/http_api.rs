@@ -21,6 +21,17 @@ fn a_job_runs_with_raw_blobs_and_json() {
     let mut graph = GraphText { lines: vec![json!({"name": "toolbox", "hash": record["hash"]})] };
     graph.add_step("greeting", "echo hello", &[]).add_step("parts", "split 2", &["greeting"]);
     let text = graph.set_key("result", "directory").format_text();
+    let file_hash = hash_blob("local");
+    let file_line = json!({"name": "file", "hash": file_hash});
+    let step_line = json!({"name": "step", "procedure": "toolbox", "inputs": ["file"]});
+    let body = format!("{file_hash} 5\n{text}\n{file_line}\n{step_line}\n");
+    let estimate = send(1, "POST /v1/estimates?size_count=1", body.as_bytes());
+    let estimate = estimate.expect_status(200).parse_json();
+    assert_eq!(
+        (&estimate["upload_bytes"], &estimate["missing_objects"]),
+        (&json!(5), &json!([file_hash]))
+    );
+    send(1, "POST /v1/estimates?size_count=2", body.as_bytes()).expect_status(400);
     let job = "ab".repeat(16);
     let route = format!("POST /v1/jobs?wait=finished&retain=all&job={job}");
     let report = send(1, &route, text.as_bytes()).expect_status(200).parse_json();

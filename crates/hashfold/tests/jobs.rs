@@ -3,6 +3,8 @@
 mod common;
 #[path = "jobs/next_night.rs"]
 mod next_night;
+#[path = "jobs/released_clients.rs"]
+mod released_clients;
 
 use common::graph::GraphText;
 use common::oracle::check_outputs;

@@ -1,5 +1,7 @@
 //! Machines that are replaced, drained or removed, on real processes.
 
+#[path = "membership/backups.rs"]
+mod backups;
 mod common;
 #[path = "membership/restores.rs"]
 mod restores;

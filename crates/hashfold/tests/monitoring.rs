@@ -88,7 +88,10 @@ fn the_status_and_the_trace_account_for_the_same_slot_time() {
         (get_count(time, "executing_us"), 6 * get_count(time, "duration_us"));
     assert!(executing_us > 0);
     assert_eq!(
-        executing_us + get_count(time, "waiting_us") + get_count(time, "idle_us"),
+        executing_us
+            + get_count(time, "waiting_us")
+            + get_count(time, "queued_us")
+            + get_count(time, "idle_us"),
         capacity_us
     );
 

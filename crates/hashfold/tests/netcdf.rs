@@ -35,7 +35,7 @@ impl Reduction {
             "results": self.results,
         });
         let outputs = vec![output; self.results.len()];
-        let program = json!({"version": 1, "task": {"evaluate": expression}, "outputs": outputs, "is_final": true});
+        let program = json!({"version": 2, "task": {"evaluate": expression}, "outputs": outputs, "is_final": true});
 
         let cluster = Cluster::start(5);
         GraphText::new()

@@ -1,4 +1,4 @@
-//! How steps read their arguments: small ones ahead, from holders that may fail, and large ones once.
+//! How steps read their arguments: small ones ahead, from holders that may fail, and each once.
 
 mod common;
 
@@ -61,16 +61,25 @@ fn arguments_are_read_past_a_paused_and_a_killed_holder() {
 #[cfg(target_os = "linux")]
 #[test]
 fn a_large_input_of_two_steps_is_read_once() {
-    const BLOB_COUNT: u64 = 4;
-    const BLOB_BYTES: u64 = 16 << 20;
+    check_inputs_are_read_once(4, 16 << 20);
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_small_input_of_two_steps_is_read_once() {
+    check_inputs_are_read_once(32, 1 << 20);
+}
+
+#[cfg(target_os = "linux")]
+fn check_inputs_are_read_once(blob_count: u64, blob_bytes: u64) {
     // The blobs fit the cache only in turn.
     let variables = [("HASHFOLD_MEMORY_CACHE", "40MiB"), ("HASHFOLD_CHECK_RATE", "0")];
     let cluster = Cluster::start_with(1, &["--slots", "2"], &variables);
     let mut graph = GraphText::new();
     graph.add_step("second-0", "echo", &[]);
-    for index in 1..=BLOB_COUNT {
+    for index in 1..=blob_count {
         let [input, first, second] = ["input", "first", "second"].map(|n| format!("{n}-{index}"));
-        cluster.workspace.write_file(&input, generate_bytes(BLOB_BYTES as usize, index));
+        cluster.workspace.write_file(&input, generate_bytes(blob_bytes as usize, index));
         graph.add_line(json!({"name": input, "file": input}));
         graph.add_step(&first, "checksum", &[&input, &format!("second-{}", index - 1)]);
         graph.add_step(&second, "checksum", &[&input, &first]);
@@ -85,5 +94,5 @@ fn a_large_input_of_two_steps_is_read_once() {
     let initial_bytes = count_read_bytes();
     run_and_check(&cluster);
     let read_bytes = count_read_bytes() - initial_bytes;
-    assert!(read_bytes < BLOB_COUNT * BLOB_BYTES * 5 / 4, "read_bytes = {read_bytes}");
+    assert!(read_bytes < blob_count * blob_bytes * 5 / 4, "read_bytes = {read_bytes}");
 }

@@ -92,7 +92,7 @@ fn releasing_or_expiring_a_job_frees_its_results_and_its_inputs() {
     assert_eq!(refusal["reason"], format!("job {job} depends on it"));
 
     let record = cluster.expect_success(&["release", job]).get_last_record();
-    assert_eq!(record, json!({"job": job, "removed_bytes": 15 << 20}));
+    assert_eq!(record, json!({"job": job, "removed_bytes": 15 << 20, "is_deferred": false}));
     assert_eq!(get_stored_bytes(), stored_bytes - (15 << 20));
     cluster.run_command(&["get", &input]).expect_status(2);
     cluster.run_command(&["get", result]).expect_status(2);
@@ -171,4 +171,68 @@ fn export_stores_an_input_again_that_only_a_released_job_had_returned() {
     cluster.expect_success(&["export", get_text(&output, "computation"), "-o", "bundle"]);
     cluster.expect_success(&["replay", "bundle", "-o", "result"]);
     assert_eq!(cluster.workspace.read_file("result"), b"41");
+}
+
+#[test]
+fn a_ref_retains_its_versions_and_is_an_input_of_graphs() {
+    let cluster = Cluster::start(5);
+    let workspace = &cluster.workspace;
+    workspace.write_file("input", "first");
+    GraphText::new()
+        .add_line(json!({"name": "input", "file": "input"}))
+        .add_step("output", "concatenate !", &["input"])
+        .write_file(workspace, "graph.jsonl");
+    let output = cluster.expect_success(&["run", "graph.jsonl"]);
+    let (record, status) = (output.find_record("output"), output.get_last_record());
+    let (result, bytes) = (get_text(&record, "result"), cluster.get_result(&record));
+    let upload =
+        get_text(&cluster.expect_success(&["put", "input"]).get_last_record(), "hash").to_owned();
+    let set_ref = |hash: &str, version: &str| {
+        cluster.run_command(&["ref", "set", "audit/tas", hash, "--if-version", version])
+    };
+    assert_eq!(set_ref(result, "0").expect_status(0).get_last_record()["version"], 1);
+    set_ref(&upload, "0").expect_invalid_input(&["is 1, expected 0"]);
+    set_ref(&hash_blob("absent"), "1").expect_invalid_input(&["unknown hash"]);
+    set_ref(&upload, "1").expect_status(0);
+    let other_token = cluster.create_token("other", "submitter");
+    cluster.run_with_token(&other_token, &["ref", "get", "audit/tas"]).expect_status(2);
+    cluster.run_with_token(&other_token, &["ref", "set", "copy", result]).expect_status(2);
+
+    cluster.expect_success(&["release", get_text(&status, "job")]);
+    let refusal = cluster.run_command(&["delete", &upload]).expect_status(2).get_last_record();
+    assert_eq!(refusal["reason"], "ref audit/tas@2 names it");
+    cluster.kill_all_nodes();
+    cluster.restart();
+    assert_eq!(cluster.get_result(&record), bytes);
+    let log = cluster.expect_success(&["ref", "log", "audit/tas"]).parse_records();
+    assert_eq!(Vec::from_iter(log.iter().map(|item| get_text(item, "hash"))), [&upload, result]);
+
+    let write_graph = |selector: &str| {
+        let mut graph = GraphText::new();
+        graph.add_line(json!({"name": "old", "ref": selector})).add_step(
+            "copy",
+            "concatenate",
+            &["old"],
+        );
+        graph.write_file(workspace, "next.jsonl");
+    };
+    write_graph("audit/tas@3");
+    cluster.run_command(&["run", "next.jsonl"]).expect_invalid_input(&["line 2", "audit/tas@3"]);
+    write_graph("audit/tas@1");
+    workspace.run_command(&["hash", "next.jsonl"]).expect_invalid_input(&["only a cluster"]);
+    let output = cluster.expect_success(&["run", "next.jsonl"]);
+    assert_eq!(get_text(&output.find_record("copy"), "result"), result);
+    cluster.expect_success(&["release", get_text(&output.get_last_record(), "job")]);
+
+    let (endpoint, token) = (cluster.get_node(0).endpoint, cluster.get_client_options().token);
+    let body = json!({"hash": upload, "request_id": "repeated"}).to_string();
+    for _ in 0..2 {
+        let reply =
+            send_request(&endpoint, Some(&token), "POST /v1/refs/audit%2Ftas", body.as_bytes());
+        assert_eq!(reply.expect_status(200).parse_json()["version"], 3);
+    }
+    assert_eq!(cluster.expect_success(&["ref", "delete", "audit/tas"]).parse_records().len(), 3);
+    assert!(cluster.expect_success(&["ref", "list"]).parse_records().is_empty());
+    cluster.run_command(&["get", result]).expect_status(2);
+    assert_eq!(set_ref(&upload, "0").expect_status(0).get_last_record()["version"], 4);
 }

@@ -1,6 +1,8 @@
 //! Tokens, roles, isolation between tenants, quotas and the bill.
 
 mod common;
+#[path = "tenants/shares.rs"]
+mod shares;
 
 use common::graph::GraphText;
 use common::{Cluster, generate_bytes, get_count, get_text, hash_blob, send_request, wait_until};
@@ -303,6 +305,92 @@ fn an_estimate_precedes_a_job_and_a_budget_stops_it() {
         .expect_status(1);
     assert!(get_text(&output.find_record("1999"), "error").contains("budget"));
     assert!(get_count(&output.get_last_record(), "price") <= price * 2);
+}
+
+#[test]
+fn a_monthly_limit_bounds_the_bill_and_the_operator_exports_every_tenants_usage() {
+    let cluster = Cluster::start(3);
+    let token = cluster.create_token("alpha", "submitter");
+    let run = |options: &[&str]| {
+        cluster.run_with_token(&token, &[&["run", "chain.jsonl"], options].concat())
+    };
+    let set_limit = |limit: u64| {
+        let command = ["tenant", "set-quotas", "alpha", "--monthly-credits", &limit.to_string()];
+        cluster.expect_success(&command).get_last_record()
+    };
+    write_chain(&cluster, 10);
+    let first_run = run(&[]).expect_status(0);
+    let first_price = get_count(&first_run.get_last_record(), "price");
+    assert_eq!(get_count(&set_limit(2 * first_price), "current_month_price"), first_price);
+
+    write_chain(&cluster, 40);
+    run(&["--budget", &(first_price + 1).to_string()]).expect_invalid_input(&["monthly credits"]);
+    let output = run(&[]).expect_status(1);
+    assert!(get_text(&output.find_record("39"), "error").contains("monthly limit"));
+    let price = first_price + get_count(&output.get_last_record(), "price");
+    assert!((first_price + 1..=2 * first_price).contains(&price), "{price}");
+
+    set_limit(price);
+    // The job that the limit has stopped lets `eval` find steps for which the tenant has not paid.
+    let unpaid_step = get_text(&output.find_record("39"), "computation").to_owned();
+    let evaluate = |step: &str| cluster.run_with_token(&token, &["eval", step]);
+    evaluate(&unpaid_step).expect_invalid_input(&["0 of the tenant's", "monthly credits"]);
+    run(&[]).expect_invalid_input(&["0 of the tenant's", "monthly credits"]);
+    write_chain(&cluster, 10);
+    run(&["--budget", "0"]).expect_status(0);
+    let computation = get_text(&first_run.find_record("9"), "computation").to_owned();
+    cluster.run_with_token(&token, &["verify", &computation]).expect_status(0);
+    let intermediate = cluster.workspace.run_command(&["hash", "chain.jsonl"]).find_record("5");
+    cluster
+        .run_with_token(&token, &["verify", get_text(&intermediate, "computation")])
+        .expect_status(0);
+
+    let records = cluster.expect_success(&["usage", "--all-tenants"]).parse_records();
+    assert_eq!((records.len(), get_text(&records[1], "tenant")), (2, "alpha"));
+    assert_eq!(
+        records.iter().map(|record| get_count(record, "price")).collect::<Vec<_>>(),
+        [0, price]
+    );
+    assert!(get_count(&records[1], "stored_bytes") > 0);
+    let command = ["usage", "--all-tenants", "--until", "2000-01-01"];
+    let records = cluster.run_with_token(&token, &command).parse_records();
+    assert_eq!((records.len(), get_count(&records[0], "job_count")), (1, 0));
+
+    set_limit(price + first_price);
+    assert!(
+        get_text(&evaluate(&unpaid_step).expect_status(1).get_last_record(), "error")
+            .contains("monthly limit")
+    );
+    let evaluation_price = get_count(&set_limit(10 * price), "current_month_price") - price;
+    assert!((1..=first_price).contains(&evaluation_price), "{evaluation_price}");
+    evaluate(&unpaid_step).expect_status(0);
+}
+
+#[test]
+fn operator_sets_a_weight_and_a_submitter_sets_a_priority() {
+    let cluster = Cluster::start(1);
+    let set_weight = |arguments: &[&str]| {
+        cluster.run_command(&[&["tenant", "set-quotas", "alpha", "--json"], arguments].concat())
+    };
+    cluster.create_token("alpha", "submitter");
+    for (arguments, expected_weight) in [(&["--weight", "20"][..], 20), (&[], 1)] {
+        set_weight(arguments).expect_status(0);
+        let record = cluster.run_command(&["tenant", "list", "--json"]).get_last_record();
+        assert_eq!(get_count(&record, "weight"), expected_weight);
+        // The clients of c489607 refuse any further key.
+        assert_eq!(record["quotas"].as_object().unwrap().len(), 3);
+    }
+    for weight in ["0", "1001"] {
+        set_weight(&["--weight", weight]).expect_invalid_input(&["weight", "1 to 1000"]);
+    }
+    write_chain(&cluster, 1);
+    let submit = |priority| {
+        cluster.run_command(&["submit", "chain.jsonl", "--json", "--priority", priority])
+    };
+    submit("urgent").expect_status(2);
+    let job = submit("high").expect_status(0).get_last_record();
+    let status = cluster.run_command(&["status", get_text(&job, "job"), "--json"]);
+    assert_eq!(get_text(&status.get_last_record(), "priority"), "high");
 }
 
 #[test]

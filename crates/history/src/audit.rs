@@ -5,6 +5,7 @@ use crate::facts::Facts;
 use crate::history::{Audit, AuditScope, Milestone, Reply, Request};
 use crate::{Recorder, Session};
 use parking_lot::Mutex;
+use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
@@ -53,6 +54,10 @@ impl Recorder {
     fn complete_bills(&self, tenant: usize, deadline: Instant) {
         self.send_requests(tenant, vec![Request::ListJobs], deadline);
         self.send_requests(tenant, vec![Request::ListUsage], deadline);
+        if tenant == self.get_limited_tenant() {
+            self.monthly_limit.lock().is_removed = true;
+            self.send_requests(tenant, vec![Request::SetMonthlyLimit(None)], deadline);
+        }
         let workloads = self.list_complete_workloads(tenant);
         self.run_audit_clients(tenant, workloads, deadline, |session, workload| {
             self.define_workload(&workload);
@@ -68,6 +73,13 @@ impl Recorder {
 
     fn remove_everything(&self, tenant: usize, deadline: Instant) {
         self.run_audit_clients(tenant, vec![()], deadline, |session, ()| {
+            let events = self.get_history().split_by_tenant().swap_remove(tenant).events;
+            let shared_jobs = events.iter().filter_map(|event| match event.request {
+                Request::Share { job, .. } => Some(job),
+                _ => None,
+            });
+            let unshares = BTreeSet::from_iter(shared_jobs).into_iter().map(Request::Unshare);
+            self.send_requests(tenant, unshares.collect(), deadline);
             let Reply::Jobs(bills) = session.send_request(&Request::ListJobs) else { return };
             session.send_request(&Request::ListUsage);
             self.send_requests(
@@ -75,6 +87,14 @@ impl Recorder {
                 bills.iter().map(|bill| Request::Release(bill.job)).collect(),
                 deadline,
             );
+            while let Reply::Refs(records) = session.send_request(&Request::ListRefs)
+                && !records.is_empty()
+                && Instant::now() < deadline
+            {
+                let deletions =
+                    records.into_iter().map(|r| Request::DeleteRef((r.name, r.version)));
+                self.send_requests(tenant, deletions.collect(), deadline);
+            }
             let history = self.get_history().split_by_tenant().swap_remove(tenant);
             let hashes = Facts::collect(&history).retention.list_objects();
             let reads = hashes.iter().step_by(hashes.len().div_ceil(FINAL_READ_COUNT).max(1));

@@ -1,5 +1,6 @@
 //! One checker for each promise. A checker knows only the history.
 
+mod monthly_limits;
 mod tenants;
 
 use crate::facts::{Facts, FirstTimes};
@@ -7,6 +8,7 @@ use crate::history::{
     AnswerStatus, Audit, Event, FaultClass, History, JobState, JobSummary, Reply, Request,
 };
 use crate::workload::MAX_BASE_PRICE;
+use hashfold_client::api::OutputChange;
 use hashfold_model::{Hash, JobId};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -23,7 +25,7 @@ pub enum Promise {
     Correctness,
     /// P4: an accepted job finishes with all its outputs.
     Completion,
-    /// Any node answers for any job, and its state never goes back.
+    /// Any node answers for any job, with the submitted priority, and its state never goes back.
     JobConsistency,
     /// Outputs that were returned before cost nothing, and at most one job pays for a step.
     Memoization,
@@ -37,6 +39,14 @@ pub enum Promise {
     Reproducibility,
     /// A tenant pays for each of its distinct steps exactly once.
     Billing,
+    /// One request gets one version of a ref, which names its object until it is deleted.
+    Refs,
+    /// A recipient reads a job's results exactly while the job is shared.
+    Shares,
+    /// A tenant's bills stay within its monthly limit, which refuses only new work that exceeds it.
+    MonthlyLimit,
+    /// `diff` says which outputs of two jobs differ.
+    Comparison,
 }
 
 #[derive(Clone, Debug)]
@@ -53,7 +63,7 @@ impl fmt::Display for Violation {
 
 type Checker = fn(&History, &Facts) -> Vec<String>;
 
-const CHECKERS: [(Promise, Checker); 12] = [
+const CHECKERS: [(Promise, Checker); 16] = [
     (Promise::Durability, check_durability),
     (Promise::SingleResult, check_single_result),
     (Promise::FaultReporting, check_fault_reporting),
@@ -65,7 +75,11 @@ const CHECKERS: [(Promise, Checker); 12] = [
     (Promise::Deletion, tenants::check_deletion),
     (Promise::Isolation, tenants::check_isolation),
     (Promise::Reproducibility, tenants::check_reproducibility),
+    (Promise::Refs, tenants::check_refs),
+    (Promise::Shares, tenants::check_shares),
     (Promise::Billing, tenants::check_billing),
+    (Promise::MonthlyLimit, monthly_limits::check_monthly_limit),
+    (Promise::Comparison, check_comparisons),
 ];
 
 pub fn check_history(history: &History) -> Vec<Violation> {
@@ -115,6 +129,7 @@ fn check_durability(history: &History, facts: &Facts) -> Vec<String> {
             // These requests have no code for a lost object.
             _ if history.is_under(FaultClass::EmptiedMinority, event.end_us) => continue,
             (Request::Submit(job, _), Reply::Absent(_)) => &history.jobs[job].inputs,
+            (Request::Protect(hashes), Reply::Absent(_)) => hashes,
             (Request::Delete { .. }, Reply::Deleted(hashes)) => {
                 let mut hashes = hashes.iter().map(std::slice::from_ref);
                 let Some(hash) = hashes.find(|hash| facts.are_readable(hash, event.get_interval()))
@@ -322,7 +337,13 @@ fn check_job_consistency(history: &History, _: &Facts) -> Vec<String> {
             if other.state.is_finished() && summary.state.is_finished() {
                 (other.state, other.price) != (summary.state, summary.price)
             } else {
-                other_event.end_us < event.start_us && other.state > summary.state
+                // A backup has no packs, so its unfinished jobs are accepted again.
+                let spans_restore = history
+                    .restore_us
+                    .is_some_and(|time_us| (other_event.end_us..event.start_us).contains(&time_us));
+                other_event.end_us < event.start_us
+                    && other.state > summary.state
+                    && (other.state.is_finished() || !spans_restore)
             }
         });
         if let Some((other_event, other)) = contradiction {
@@ -332,6 +353,9 @@ fn check_job_consistency(history: &History, _: &Facts) -> Vec<String> {
         }
         if event.request == Request::Cancel(job) && !summary.state.is_finished() {
             messages.push(format!("a cancelled job is unfinished: {}", describe_event(event)));
+        }
+        if summary.priority != history.jobs[&job].priority {
+            messages.push(format!("a job has another priority: {}", describe_event(event)));
         }
         if summary.is_price_provisional {
             messages.push(format!("a price is provisional: {}", describe_event(event)));
@@ -368,9 +392,46 @@ fn check_memoization(history: &History, facts: &Facts) -> Vec<String> {
     messages
 }
 
+/// The changes from the expected outputs of `first` to those of `second`.
+fn compare_outputs(
+    history: &History,
+    first: JobId,
+    second: JobId,
+) -> BTreeMap<String, OutputChange> {
+    let [first, second] = [first, second].map(|job| &history.jobs[&job].output_names);
+    let find_change = |name| {
+        let results =
+            [first, second].map(|job| job.get(name).map(|step| history.steps[step].result));
+        match results {
+            [None, _] => OutputChange::Added,
+            [_, None] => OutputChange::Removed,
+            [Some(None), _] | [_, Some(None)] => OutputChange::Unknown,
+            [old, new] if old == new => OutputChange::Equal,
+            _ => OutputChange::Changed,
+        }
+    };
+    first.keys().chain(second.keys()).map(|name| (name.clone(), find_change(name))).collect()
+}
+
+/// The load compares only finished jobs that it neither cancels nor releases.
+fn check_comparisons(history: &History, _: &Facts) -> Vec<String> {
+    let is_wrong = |event: &&Event| match (&event.request, &event.reply) {
+        (Request::Compare(first, second), Reply::Comparison(changes)) => {
+            *changes != compare_outputs(history, *first, *second)
+                && !history.is_under(FaultClass::FaultyHardware, event.end_us)
+        }
+        (Request::Compare(..), Reply::Absent(_)) => {
+            !history.is_under(FaultClass::EmptiedMinority, event.end_us)
+        }
+        _ => false,
+    };
+    history.events.iter().filter(is_wrong).map(describe_event).collect()
+}
+
 fn check_error_codes(history: &History, _: &Facts) -> Vec<String> {
     let is_wrong = |event: &&Event| match event.reply {
         Reply::Lost(_) => !history.is_under(FaultClass::EmptiedMinority, event.end_us),
+        Reply::Conflict(_) => !matches!(event.request, Request::SetRef { if_version: Some(_), .. }),
         _ => matches!(event.reply, Reply::Unexpected(_)),
     };
     history.events.iter().filter(is_wrong).map(describe_event).collect()

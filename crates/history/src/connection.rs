@@ -3,7 +3,9 @@
 use crate::history::{Reply, Request};
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use hashfold_client::api::{DeletionRecord, DeletionState, ErrorCode, StorageRecord, binary};
+use hashfold_client::api::{
+    DeletionRecord, DeletionState, ErrorCode, OutputComparison, Quotas, StorageRecord, binary,
+};
 use hashfold_client::{Client, ClientError, ClientOptions};
 use hashfold_model::{Hash, Kind, Object, Tree, TreeEntry};
 use http_body_util::{BodyExt, Full};
@@ -12,7 +14,7 @@ use hyper::header::{AUTHORIZATION, CONTENT_TYPE};
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::{Client as HttpClient, connect::HttpConnector};
 use rustls::pki_types::{CertificateDer, pem::PemObject};
-use serde_json::Value;
+use serde_json::{Value, json};
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
@@ -33,12 +35,30 @@ pub enum UploadMode {
     Upload,
 }
 
+/// What the recorder knows of a tenant that it has created.
+#[derive(Default)]
+pub struct CreatedTenant {
+    pub name: String,
+    pub weight: u32,
+    pub operator_token: String,
+    /// The tenant with which this one shares.
+    pub recipient: String,
+    pub recipient_token: String,
+}
+
+impl CreatedTenant {
+    pub fn create_quotas(&self, monthly_credits: Option<u64>) -> Quotas {
+        Quotas { weight: Some(self.weight), monthly_credits, ..Quotas::default() }
+    }
+}
+
 /// One tenant's access to every node.
 pub struct Connection {
     http: HttpClient<HttpsConnector<HttpConnector>, Full<Bytes>>,
     options: ClientOptions,
     /// One for each endpoint.
     upload_clients: Vec<Client>,
+    pub tenant: CreatedTenant,
 }
 
 fn create_http_client(
@@ -80,14 +100,24 @@ fn decode_reply(request: &Request, response: &hyper::Response<Bytes>) -> Result<
             Some("unavailable" | "overloaded") => Reply::Indefinite(error.to_string()),
             Some("not_found" | "unknown_objects") => Reply::Absent(error.to_string()),
             Some("lost") => Reply::Lost(error.to_string()),
+            Some("quota_exceeded") => Reply::OverQuota(error.to_string()),
+            Some("conflict") => Reply::Conflict(error.to_string()),
             _ => Reply::Unexpected(error.to_string()),
         });
     }
     let is_json = response.headers().get(CONTENT_TYPE).is_some_and(|t| t == "application/json");
     Ok(match request {
-        Request::Put(_) => Reply::Stored,
-        Request::Get(_) if is_json => Reply::Object(hash_tree(body)?),
-        Request::Get(_) | Request::GetRange { .. } => Reply::Object(Kind::Blob.hash_bytes(body)),
+        Request::Put(_) | Request::Protect(_) => Reply::Stored,
+        Request::SetMonthlyLimit(_) => Reply::LimitChanged,
+        Request::Compare(..) => {
+            let outputs: Vec<OutputComparison> = serde_json::from_slice(body)?;
+            Reply::Comparison(outputs.into_iter().map(|o| (o.name, o.change)).collect())
+        }
+        Request::Get(_) | Request::GetShared(_) if is_json => Reply::Object(hash_tree(body)?),
+        Request::Share { .. } | Request::Unshare(_) => Reply::ShareChanged,
+        Request::Get(_) | Request::GetShared(_) | Request::GetRange { .. } => {
+            Reply::Object(Kind::Blob.hash_bytes(body))
+        }
         Request::Submit(..) | Request::Wait(_) | Request::Status(_) | Request::Cancel(_) => {
             Reply::Job(serde_json::from_slice(body)?)
         }
@@ -97,6 +127,10 @@ fn decode_reply(request: &Request, response: &hyper::Response<Bytes>) -> Result<
             Reply::Deleted(absent.map(|record| record.hash).collect())
         }
         Request::Release(_) => Reply::Released,
+        Request::SetRef { .. } | Request::GetRef(_) => {
+            Reply::Refs(vec![serde_json::from_slice(body)?])
+        }
+        Request::DeleteRef(_) | Request::ListRefs => Reply::Refs(serde_json::from_slice(body)?),
         Request::ListJobs | Request::ListUsage => Reply::Jobs(serde_json::from_slice(body)?),
         Request::MeasureStorage => {
             Reply::StoredBytes(serde_json::from_slice::<StorageRecord>(body)?.stored_bytes)
@@ -129,7 +163,12 @@ impl Connection {
         };
         let upload_clients =
             options.endpoints.iter().map(create_client).collect::<Result<_, _>>()?;
-        Ok(Self { http: create_http_client(&options)?, options, upload_clients })
+        Ok(Self {
+            http: create_http_client(&options)?,
+            options,
+            upload_clients,
+            tenant: CreatedTenant::default(),
+        })
     }
 
     /// Sends any request other than an upload or a submission.
@@ -137,7 +176,18 @@ impl Connection {
         let body = match request {
             Request::ListJobs | Request::ListUsage => return self.list_bills(node, request).await,
             Request::Lookup(hashes) => serde_json::to_vec(hashes).expect("hashes are JSON").into(),
-            Request::Delete { hashes, .. } => binary::encode_hashes(hashes),
+            Request::Delete { hashes, .. } | Request::Protect(hashes) => {
+                binary::encode_hashes(hashes)
+            }
+            Request::SetRef { hash, request_id, if_version, .. } => {
+                let request_id = request_id.to_string();
+                json!({"hash": hash, "request_id": request_id, "if_version": if_version})
+                    .to_string()
+                    .into()
+            }
+            Request::SetMonthlyLimit(limit) => {
+                json!(self.tenant.create_quotas(*limit)).to_string().into()
+            }
             _ => Bytes::new(),
         };
         self.send_http(node, request, body, "").await
@@ -164,10 +214,29 @@ impl Connection {
         body: Bytes,
         query: &str,
     ) -> Reply {
+        let CreatedTenant { name, recipient, .. } = &self.tenant;
+        let token = match request {
+            Request::GetShared(_) => &self.tenant.recipient_token,
+            Request::SetMonthlyLimit(_) => &self.tenant.operator_token,
+            _ => &self.options.token,
+        };
         let poll = format!("timeout_ms={POLL_TIMEOUT_MS}");
         let (method, path) = match request {
             Request::Put(hashes) => (Method::PUT, format!("objects?hash={}", hashes[0])),
-            Request::Get(hash) => (Method::GET, format!("objects/{hash}")),
+            Request::Protect(_) => (Method::POST, "objects/protect".into()),
+            Request::SetMonthlyLimit(_) => (Method::PUT, format!("tenants/{name}/quotas")),
+            Request::Compare(job, other_job) => {
+                (Method::GET, format!("jobs/{job}/comparison/{other_job}"))
+            }
+            Request::Share { job, expire_after_ms } => {
+                let query =
+                    expire_after_ms.map_or(String::new(), |ms| format!("?expire_after_ms={ms}"));
+                (Method::PUT, format!("jobs/{job}/shares/{recipient}{query}"))
+            }
+            Request::Unshare(job) => (Method::DELETE, format!("jobs/{job}/shares/{recipient}")),
+            Request::Get(hash) | Request::GetShared(hash) => {
+                (Method::GET, format!("objects/{hash}"))
+            }
             Request::GetRange { hash, offset, length, .. } => {
                 (Method::GET, format!("objects/{hash}?offset={offset}&length={length}"))
             }
@@ -182,6 +251,12 @@ impl Connection {
                 (Method::POST, format!("objects/delete?recursive={is_recursive}"))
             }
             Request::Release(job) => (Method::POST, format!("jobs/{job}/release")),
+            Request::SetRef { name, .. } => (Method::POST, format!("refs/{name}")),
+            Request::GetRef((name, number)) => (Method::GET, format!("refs/{name}@{number}")),
+            Request::DeleteRef((name, number)) => {
+                (Method::DELETE, format!("refs/{name}/versions?first={number}&last={number}"))
+            }
+            Request::ListRefs => (Method::GET, "refs".into()),
             Request::ListJobs => (Method::GET, format!("jobs?{query}")),
             Request::ListUsage => (Method::GET, format!("usage?{query}")),
             Request::MeasureStorage => (Method::GET, "storage".into()),
@@ -195,7 +270,7 @@ impl Connection {
             let request = hyper::Request::builder()
                 .method(method)
                 .uri(format!("{}/v1/{path}", self.options.endpoints[node]))
-                .header(AUTHORIZATION, format!("Bearer {}", self.options.token))
+                .header(AUTHORIZATION, format!("Bearer {token}"))
                 .body(Full::new(body))?;
             let (parts, body) = self.http.request(request).await?.into_parts();
             anyhow::Ok(hyper::Response::from_parts(parts, body.collect().await?.to_bytes()))

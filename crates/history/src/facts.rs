@@ -45,6 +45,8 @@ pub struct Facts {
     pub jobs: FirstTimes<JobId>,
     /// Jobs that `submit` returned or that were seen running, so that their inputs are packed.
     pub accepted_jobs: FirstTimes<JobId>,
+    /// The roots of the confirmed protections.
+    protected_objects: FirstTimes<Hash>,
     /// The start of the first attempt to cancel each job.
     pub cancellations: FirstTimes<JobId>,
 }
@@ -72,18 +74,22 @@ impl Facts {
             wrong_results: FirstTimes::new(),
             jobs: FirstTimes::new(),
             accepted_jobs: FirstTimes::new(),
+            protected_objects: FirstTimes::new(),
             cancellations: FirstTimes::new(),
         };
         for event in &history.events {
             if let Request::Cancel(job) = event.request {
                 facts.cancellations.insert(job, event.start_us);
             }
+            if let (Request::Protect(hashes), Reply::Stored) = (&event.request, &event.reply) {
+                hashes.iter().for_each(|hash| facts.protected_objects.insert(*hash, event.end_us));
+            }
             if let (Reply::Job(summary), Some(job)) = (&event.reply, event.get_job())
                 && summary.state != JobState::Pending
             {
                 facts.jobs.insert(job, event.end_us);
                 let is_submit = event.request == Request::Submit(job, Milestone::Accepted);
-                if is_submit || summary.state == JobState::Running {
+                if is_submit && summary.is_accepted || summary.state == JobState::Running {
                     facts.accepted_jobs.insert(job, event.end_us);
                 }
             }
@@ -148,6 +154,8 @@ impl Facts {
             obligations.verifications = self.wrong_results.list_before(audit.start_us);
             return obligations;
         }
+        let protected_objects = Vec::from_iter(self.protected_objects.list_before(audit.start_us));
+        obligations.objects = self.retention.expand_closure(&protected_objects);
         obligations.jobs.retain(|job| {
             self.accepted_jobs.is_before(job, audit.start_us)
                 || history.jobs[job].outputs.len() <= MAX_INLINE_OUTPUT_COUNT

@@ -1,9 +1,9 @@
 //! What clients sent and received, and what they expected. Times are microseconds on one clock.
 
 pub use hashfold_client::api::JobState;
-use hashfold_client::api::WaivedUsage;
-use hashfold_model::{Hash, JobId};
-use hashfold_oracle::Interval;
+use hashfold_client::api::{OutputChange, RefRecord, WaivedUsage};
+use hashfold_model::{Hash, JobId, Priority};
+use hashfold_oracle::{Interval, RefKey};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -19,6 +19,12 @@ pub struct History {
     /// From this time on, three nodes may have been unavailable at once, so jobs may have waivers.
     #[serde(default)]
     pub(crate) outage_start_us: Option<u64>,
+    /// When the cluster was replaced by a restore of its backup.
+    #[serde(default)]
+    pub(crate) restore_us: Option<u64>,
+    /// The end of the calendar month in which the history starts.
+    #[serde(default)]
+    pub(crate) month_end_us: Option<u64>,
     /// In order of their end.
     pub(crate) events: Vec<Event>,
     pub(crate) audits: Vec<Audit>,
@@ -57,7 +63,10 @@ pub struct JobDefinition {
     pub inputs: Vec<Hash>,
     pub steps: Vec<Hash>,
     pub outputs: Vec<Hash>,
+    /// The computation of each output, by its name.
+    pub output_names: BTreeMap<String, Hash>,
     pub budget: Option<u64>,
+    pub priority: Priority,
     /// A step that alone costs more than `MAX_BASE_PRICE`.
     pub expensive_step: Option<Hash>,
 }
@@ -66,7 +75,8 @@ pub struct JobDefinition {
 pub enum AuditScope {
     /// All that was acknowledged. At most two nodes may be lost.
     Everything,
-    /// The accepted jobs with their inputs and outputs, and all lookups. A majority must be up.
+    /// The accepted jobs with their inputs and outputs, the protected uploads, and all lookups. A
+    /// majority must be up.
     AcceptedJobs,
 }
 
@@ -103,6 +113,8 @@ pub enum Milestone {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
     Put(Vec<Hash>),
+    /// As `hashfold upload --protect`, for stored objects.
+    Protect(Vec<Hash>),
     Get(Hash),
     /// `expected` is the hash of the range's bytes.
     GetRange {
@@ -115,6 +127,8 @@ pub enum Request {
     Wait(JobId),
     Status(JobId),
     Cancel(JobId),
+    /// As `hashfold diff --values`.
+    Compare(JobId, JobId),
     Lookup(Vec<Hash>),
     Evaluate(Hash),
     /// Covers the step's ancestry.
@@ -124,17 +138,41 @@ pub enum Request {
         is_recursive: bool,
     },
     Release(JobId),
+    SetRef {
+        name: String,
+        hash: Hash,
+        request_id: u64,
+        if_version: Option<u64>,
+    },
+    GetRef(RefKey),
+    DeleteRef(RefKey),
+    ListRefs,
+    /// With the one recipient, a tenant that stores nothing.
+    Share {
+        job: JobId,
+        expire_after_ms: Option<u64>,
+    },
+    Unshare(JobId),
+    /// The recipient's `Get`.
+    GetShared(Hash),
     ListJobs,
     /// Lists the same bills as `ListJobs`, with their waivers.
     ListUsage,
     /// Follows the release of all jobs and the deletion of all uploads.
     MeasureStorage,
+    /// The operator's request for the event's tenant. `None` removes the limit.
+    SetMonthlyLimit(Option<u64>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reply {
     Stored,
     Released,
+    ShareChanged,
+    LimitChanged,
+    /// The change of each output, by its name.
+    Comparison(BTreeMap<String, OutputChange>),
+    Refs(Vec<RefRecord>),
     /// The objects that a deletion reports as deleted or as not found.
     Deleted(Vec<Hash>),
     Jobs(Vec<JobBill>),
@@ -149,6 +187,10 @@ pub enum Reply {
     Absent(String),
     /// `lost`. It is wrong unless three or more disks were emptied.
     Lost(String),
+    /// `quota_exceeded`. Only a monthly limit may cause it.
+    OverQuota(String),
+    /// `conflict`. Only `if_version` may cause it.
+    Conflict(String),
     /// Anything else. It is wrong for every request of the workload.
     Unexpected(String),
 }
@@ -156,10 +198,14 @@ pub enum Reply {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct JobSummary {
     pub state: JobState,
+    #[serde(default)]
+    pub is_accepted: bool,
     pub price: u64,
     #[serde(default)]
     pub is_price_provisional: bool,
     pub coordinator: usize,
+    #[serde(default)]
+    pub(crate) priority: Priority,
     #[serde(default)]
     pub(crate) waiting_for: Option<String>,
     #[serde(default)]
@@ -265,6 +311,7 @@ impl History {
         for event in &self.events {
             let name = match event.request {
                 Request::Put(_) => "put",
+                Request::Protect(_) => "protect",
                 Request::Get(_) => "get",
                 Request::GetRange { .. } => "get_range",
                 Request::Submit(_, Milestone::Accepted) => "submit",
@@ -272,17 +319,26 @@ impl History {
                 Request::Wait(_) => "wait",
                 Request::Status(_) => "status",
                 Request::Cancel(_) => "cancel",
+                Request::Compare(..) => "diff",
                 Request::Lookup(_) => "lookup",
                 Request::Evaluate(_) => "eval",
                 Request::Verify(_) => "verify",
                 Request::Delete { .. } => "delete",
                 Request::Release(_) => "release",
+                Request::SetRef { .. } => "ref set",
+                Request::GetRef(_) | Request::ListRefs => "ref get",
+                Request::DeleteRef(_) => "ref delete",
+                Request::Share { .. } => "share",
+                Request::Unshare(_) => "unshare",
+                Request::GetShared(_) => "shared get",
                 Request::ListJobs => "jobs",
                 Request::ListUsage => "usage",
                 Request::MeasureStorage => "storage",
+                Request::SetMonthlyLimit(_) => "limit",
             };
             match event.reply {
                 Reply::Indefinite(_) => add_count(&format!("{name}_indefinite")),
+                Reply::OverQuota(_) | Reply::Conflict(_) => add_count(&format!("{name}_refused")),
                 _ => add_count(name),
             }
         }

@@ -9,6 +9,7 @@ mod checkers;
 mod connection;
 mod facts;
 mod history;
+mod limited_load;
 mod load;
 mod probes;
 mod recorder;

@@ -13,12 +13,15 @@ pub(crate) const RETRY_TIMEOUT: Duration = Duration::from_secs(2);
 /// Bounds the load, and so the length of the history.
 const REQUEST_INTERVAL: Duration = Duration::from_millis(10);
 const POPULAR_KEY_COUNT: usize = 200;
+const PROTECTED_BLOB_COUNT: usize = 3;
 
 /// What the clients have learned, oldest first.
 #[derive(Default)]
 struct Catalog {
     objects: Vec<Hash>,
     jobs: Vec<JobId>,
+    /// None of them is cancelled.
+    finished_jobs: Vec<JobId>,
     /// The outputs of submitted graphs, which may not be returned yet.
     outputs: Vec<Hash>,
     /// Every step of finished jobs.
@@ -85,10 +88,17 @@ impl Recorder {
         let choice = session.random.random_range(0..100);
         if choice < 15 {
             return self.submit_random_graph(session, catalog);
+        } else if choice == 15 {
+            // No job names these blobs, so only the protection packs them.
+            let hashes = self.protect_new_blobs(session, PROTECTED_BLOB_COUNT);
+            return catalog.lock().objects.extend(hashes);
         }
         let known = catalog.lock();
         let request = match choice {
-            ..40 => draw_item(session, &known.objects).map(Request::Get),
+            ..37 => draw_item(session, &known.objects).map(Request::Get),
+            37..40 => draw_item(session, &known.finished_jobs)
+                .zip(draw_item(session, &known.finished_jobs))
+                .map(|(first, second)| Request::Compare(first, second)),
             40..55 => draw_item(session, &known.jobs).map(Request::Status),
             55..63 => draw_item(session, &known.jobs).map(Request::Wait),
             63..88 => {
@@ -150,6 +160,7 @@ impl Recorder {
         let mut catalog = catalog.lock();
         catalog.jobs.push(job);
         if let Some(summary) = summary.filter(|summary| summary.state.is_finished()) {
+            catalog.finished_jobs.push(job);
             catalog.steps.extend(workload.steps.keys());
             catalog.objects.extend(summary.outputs.iter().filter_map(|answer| answer.result));
         }

@@ -1,7 +1,7 @@
 //! Requests to chosen nodes, for the rare placements that the random load would seldom reach.
 
 use crate::connection::UploadMode;
-use crate::history::Request;
+use crate::history::{Reply, Request};
 use crate::workload::{create_tree, generate_input};
 use crate::{Recorder, Session};
 use hashfold_model::{Hash, Object};
@@ -33,6 +33,15 @@ impl Recorder {
             let blob = generate_input(self.seed, *key, 0);
             session.upload_objects(std::slice::from_ref(&blob)).then(|| blob.handle().hash)
         })
+    }
+
+    /// Uploads a directory of `count` new blobs, and protects it. Returns the acknowledged objects.
+    pub fn protect_new_blobs(&self, session: &mut Session<'_>, count: usize) -> Vec<Hash> {
+        let objects = create_tree((0..count).map(|_| create_random_blob(300)).collect());
+        let hashes = Vec::from_iter(objects.iter().map(|object| object.handle().hash));
+        let is_protected = session.send_objects(&objects, UploadMode::Upload)
+            && session.send_request(&Request::Protect(vec![hashes[count]])) == Reply::Stored;
+        if is_protected { hashes } else { Vec::new() }
     }
 
     /// Makes one attempt to read each of `hashes` through `nodes`. The checkers judge the replies.

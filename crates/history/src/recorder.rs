@@ -1,25 +1,37 @@
 //! Repeats requests on random nodes, and appends each attempt to the history.
 
-use crate::connection::{CONNECT_TIMEOUT, Connection, UploadMode};
+use crate::connection::{CONNECT_TIMEOUT, Connection, CreatedTenant, UploadMode};
 use crate::history::{
     Event, FaultClass, History, JobDefinition, JobState, JobSummary, Milestone, Reply, Request,
 };
+use crate::limited_load::MonthlyLimit;
 use crate::tenant_load::TenantCatalog;
 use crate::workload::{GraphSpecification, Workload, list_trees};
 use anyhow::Result;
 use bytes::Bytes;
+use chrono::{DateTime, Datelike, Months, NaiveTime};
 use hashfold_client::api::{Role, TokenRequest};
 use hashfold_client::{Client, ClientOptions};
-use hashfold_model::{Hash, JobId, Object};
+use hashfold_model::{Hash, JobId, Object, Priority};
 use parking_lot::{Mutex, RwLock};
 use rand::{SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 const MAX_DRAW_COUNT: usize = 8;
 const RETRY_DELAY: Duration = Duration::from_millis(20);
+/// Of the created tenants, in turn. The first tenant has the default.
+const WEIGHTS: [u32; 3] = [3, 20, 1];
+const PRIORITIES: [Priority; 3] = [Priority::Low, Priority::Normal, Priority::High];
+
+/// The time until the calendar month ends in UTC.
+fn measure_rest_of_month_us() -> Option<u64> {
+    let now = DateTime::from_timestamp_micros(UNIX_EPOCH.elapsed().ok()?.as_micros() as i64)?;
+    let next_month = now.date_naive().with_day(1)? + Months::new(1);
+    Some((next_month.and_time(NaiveTime::MIN).and_utc() - now).num_microseconds()? as u64)
+}
 
 pub struct Recorder {
     runtime: tokio::runtime::Runtime,
@@ -27,6 +39,7 @@ pub struct Recorder {
     /// One for each tenant.
     connections: RwLock<Vec<Arc<Connection>>>,
     pub(crate) tenant_catalog: Mutex<TenantCatalog>,
+    pub(crate) monthly_limit: Mutex<MonthlyLimit>,
     pub(crate) is_under_load: AtomicBool,
     origin: Instant,
     pub(crate) seed: u64,
@@ -46,29 +59,45 @@ impl Recorder {
                 .build()?,
             connections: RwLock::new(vec![Arc::new(Connection::new(options.clone())?)]),
             tenant_catalog: Mutex::default(),
+            monthly_limit: Mutex::default(),
             options,
             is_under_load: false.into(),
             origin: Instant::now(),
             seed,
-            history: Mutex::default(),
+            history: Mutex::new(History {
+                month_end_us: measure_rest_of_month_us(),
+                ..History::default()
+            }),
             uploaded_objects: Mutex::default(),
             silent_nodes: Mutex::default(),
         })
     }
 
     /// Adds `count` new tenants, whose clients also delete and release, and whose bills are checked.
-    /// The token must be the operator's.
+    /// One more has a monthly limit. The token must be the operator's.
     pub fn create_tenants(&self, count: usize) -> Result<()> {
+        if count == 0 {
+            return Ok(());
+        }
         let client = Client::new(self.options.clone())?;
-        for _ in 0..count {
-            let tenant = Some(format!("history-{}-{}", self.seed, self.count_tenants()));
-            let request = TokenRequest { tenant, role: Role::Submitter };
-            let token =
-                self.runtime.block_on(client.create_token(&request))?.token.unwrap_or_default();
-            let connection = Connection::new(ClientOptions { token, ..self.options.clone() })?;
+        let create_token = |name: String| {
+            let request = TokenRequest { tenant: Some(name), role: Role::Submitter };
+            self.runtime
+                .block_on(client.create_token(&request))
+                .map(|r| r.token.unwrap_or_default())
+        };
+        for weight in WEIGHTS.into_iter().cycle().take(count + 1) {
+            let name = format!("history-{}-{}", self.seed, self.count_tenants());
+            let (token, recipient) = (create_token(name.clone())?, format!("{name}-recipient"));
+            let mut connection = Connection::new(ClientOptions { token, ..self.options.clone() })?;
+            let (operator_token, recipient_token) =
+                (self.options.token.clone(), create_token(recipient.clone())?);
+            let tenant = CreatedTenant { name, weight, operator_token, recipient, recipient_token };
+            self.runtime.block_on(client.set_quotas(&tenant.name, &tenant.create_quotas(None)))?;
+            connection.tenant = tenant;
             self.connections.write().push(Arc::new(connection));
         }
-        Ok(())
+        self.set_initial_limit()
     }
 
     pub(crate) fn count_tenants(&self) -> usize {
@@ -83,6 +112,11 @@ impl Recorder {
     /// Records that a fault may make all three replicas of a record unreachable. Call it first.
     pub fn declare_outage(&self) {
         self.history.lock().outage_start_us.get_or_insert(self.get_time_us());
+    }
+
+    /// Records that later requests reach a cluster that is restored from a current backup.
+    pub fn declare_restore(&self) {
+        self.history.lock().restore_us = Some(self.get_time_us());
     }
 
     pub fn get_time_us(&self) -> u64 {
@@ -264,16 +298,29 @@ impl Session<'_> {
         let inputs = workload.uploads.iter().flatten().map(|object| object.handle().hash).collect();
         let (outputs, expensive_step) = (workload.outputs.clone(), workload.expensive_step);
         let (steps, budget) = (workload.steps.keys().copied().collect(), workload.budget);
-        let definition = JobDefinition { inputs, steps, outputs, budget, expensive_step };
+        let priority = *PRIORITIES.choose(&mut self.random).expect("there are priorities");
+        let output_names = workload.output_names.clone();
+        let definition = JobDefinition {
+            inputs,
+            steps,
+            outputs,
+            output_names,
+            budget,
+            priority,
+            expensive_step,
+        };
         recorder.history.lock().jobs.insert(job, definition);
         let (request, body) = (Request::Submit(job, milestone), Bytes::from(workload.text.clone()));
-        let mut query = format!("execute_twice={}", workload.execute_twice);
+        let mut query =
+            format!("execute_twice={}&priority={}", workload.execute_twice, priority.as_str());
         query.extend(budget.map(|budget| format!("&budget={budget}")));
         let send = async |connection: &Connection, node| {
             connection.send_http(node, &request, body.clone(), &query).await
         };
         let reply = self.repeat_request(&request, send, |reply| match (reply, milestone) {
-            (Reply::Job(summary), Milestone::Accepted) => summary.state != JobState::Pending,
+            (Reply::Job(summary), Milestone::Accepted) => {
+                summary.is_accepted || summary.state == JobState::Cancelled
+            }
             (Reply::Job(summary), Milestone::Finished) => summary.state.is_finished(),
             _ => true,
         });

@@ -6,7 +6,7 @@ use hashfold_oracle::RetentionOracle;
 use std::collections::BTreeMap;
 
 /// The inputs and the results of `steps`.
-fn list_objects(history: &History, steps: &[Hash]) -> Vec<Hash> {
+pub fn list_objects(history: &History, steps: &[Hash]) -> Vec<Hash> {
     let steps = steps.iter().filter_map(|step| history.steps.get(step));
     steps.flat_map(|step| step.inputs.iter().chain(&step.result)).copied().collect()
 }
@@ -52,6 +52,17 @@ pub fn create_retention_oracle(history: &History) -> RetentionOracle {
                 let request = oracle.start_deletion(hashes, *is_recursive, event.start_us);
                 find_deletion_end(history, event)
                     .inspect(|end_us| oracle.end_request(request, *end_us));
+                Vec::new()
+            }
+            Request::SetRef { hash, request_id, .. } => {
+                if let Reply::Refs(records) = &event.reply {
+                    let key = (records[0].name.clone(), records[0].version);
+                    oracle.confirm_ref(key, (*request_id).into(), *hash, event.end_us);
+                }
+                Vec::new()
+            }
+            Request::DeleteRef(key) => {
+                oracle.refs.start_deletion(key.clone(), event.start_us);
                 Vec::new()
             }
             Request::Release(job) => {

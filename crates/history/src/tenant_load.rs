@@ -1,7 +1,7 @@
 //! Clients of the created tenants. They upload, delete, compute on and release the same few objects.
 
 use crate::connection::UploadMode;
-use crate::history::{Milestone, Request};
+use crate::history::{Milestone, Reply, Request};
 use crate::load::{RETRY_TIMEOUT, draw_item, draw_skewed_index};
 use crate::workload::create_tree;
 use crate::{Recorder, Session, Workload};
@@ -18,9 +18,12 @@ const DATASET_INTERVAL_US: u64 = 4_000_000;
 const FILE_COUNT: usize = 6;
 /// A graph reads one of the first so many uploads of a dataset. The others are large or nested.
 const INPUT_COUNT: usize = 5;
+const REF_NAME_COUNT: u64 = 4;
 const GRAPH_KEY_COUNT: u64 = 3;
 /// Of the order of an upload's duration.
 const MAX_RACE_OFFSET_MS: u64 = 20;
+/// Later reads fall on both sides of the expiry.
+const MAX_SHARE_DURATION_MS: u64 = 2000;
 
 /// Determines a graph.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -37,6 +40,10 @@ pub(crate) struct TenantCatalog {
     finished_jobs: Vec<(usize, JobId)>,
     steps: Vec<(usize, Hash)>,
     results: Vec<(usize, Hash)>,
+    /// The name's index and the number of each version.
+    refs: Vec<(usize, u64, u64)>,
+    /// One result of each job that was shared.
+    shared_results: Vec<(usize, Hash)>,
 }
 
 /// Some files, and snapshots of a directory, which share files and a subdirectory. Each item is a
@@ -88,14 +95,14 @@ fn delete_and_read(session: &mut Session<'_>, dataset: &[Vec<Object>]) {
     read_upload(session, uploads[0]);
 }
 
-fn sleep_randomly(session: &mut Session<'_>) {
+pub(crate) fn sleep_randomly(session: &mut Session<'_>) {
     sleep(Duration::from_millis(session.random.random_range(0..MAX_RACE_OFFSET_MS)));
 }
 
 impl Recorder {
-    /// Prefers the first created tenant, so that its requests race.
+    /// Prefers the first created tenant, so that its requests race. It omits the limited one.
     fn draw_tenant(&self, session: &mut Session<'_>) -> usize {
-        1 + draw_skewed_index(session, self.count_tenants() - 1)
+        1 + draw_skewed_index(session, self.get_limited_tenant() - 1)
     }
 
     fn create_priced_workload(&self, graph: GraphKey, demands_all: bool) -> Workload {
@@ -120,12 +127,20 @@ impl Recorder {
             false => draw_skewed_index(session, newest_index as usize + 1) as u64,
         };
         let dataset_index = newest_index - age;
+        if session.random.random_bool(0.08) {
+            return self.send_limited_requests(session, dataset_index);
+        }
         let dataset = &generate_dataset(self.seed, dataset_index);
         let upload = draw_upload(session, dataset);
         let write = |session: &mut Session<'_>, submits: bool| {
             if submits {
-                self.submit_priced_graph(session, dataset_index);
+                let budget =
+                    session.random.random_bool(0.15).then(|| session.random.random_range(1..150));
+                self.submit_priced_graph(session, dataset_index, budget);
             } else if send_upload(session, upload) {
+                if session.random.random_bool(0.2) {
+                    self.use_refs(session, get_root(upload));
+                }
                 read_upload(session, upload);
             }
         };
@@ -153,6 +168,33 @@ impl Recorder {
         }
     }
 
+    /// Sets a ref to `hash`. Then reads an earlier version, and usually deletes it.
+    fn use_refs(&self, session: &mut Session<'_>, hash: Hash) {
+        let (index, request_id) =
+            (session.random.random_range(0..REF_NAME_COUNT), session.random.random());
+        let refs = self.tenant_catalog.lock().refs.clone().into_iter();
+        let numbers = refs.filter(|version| (version.0, version.1) == (session.tenant, index));
+        let newest_number = numbers.map(|(.., number)| number).max().unwrap_or(0);
+        let if_version = session
+            .random
+            .random_bool(0.3)
+            .then(|| newest_number.saturating_sub(session.random.random_range(0..2)));
+        let request = Request::SetRef { name: index.to_string(), hash, request_id, if_version };
+        if let Reply::Refs(records) = session.send_request(&request) {
+            self.tenant_catalog.lock().refs.push((session.tenant, index, records[0].version));
+        }
+        let mut refs = self.tenant_catalog.lock().refs.clone();
+        refs.retain(|(tenant, ..)| *tenant == session.tenant);
+        let Some((_, index, number)) = draw_item(session, &refs) else { return };
+        session.change_node();
+        session.send_request(&Request::GetRef((index.to_string(), number)));
+        if session.random.random_bool(0.7) {
+            session.send_request(&Request::DeleteRef((index.to_string(), number)));
+            session.change_node();
+            session.send_request(&Request::GetRef((index.to_string(), number)));
+        }
+    }
+
     /// `choice` is from 75 to 99.
     fn send_step_request(&self, session: &mut Session<'_>, choice: u32) {
         let catalog = self.tenant_catalog.lock();
@@ -161,7 +203,13 @@ impl Recorder {
             draw_item(session, &catalog.steps),
             draw_item(session, &catalog.results),
         );
+        let shared_result = draw_item(session, &catalog.shared_results);
         drop(catalog);
+        if let Some((tenant, hash)) = shared_result {
+            let own_tenant = std::mem::replace(&mut session.tenant, tenant);
+            session.send_request(&Request::GetShared(hash));
+            session.tenant = own_tenant;
+        }
         let request = match choice {
             ..87 => job.map(|(tenant, job)| (tenant, Request::Release(job))),
             87..90 => result.map(|(tenant, hash)| (tenant, Request::Get(hash))),
@@ -177,20 +225,25 @@ impl Recorder {
         session.send_request(&request);
     }
 
-    fn submit_priced_graph(&self, session: &mut Session<'_>, dataset: u64) {
+    /// Returns the graph's steps.
+    pub(crate) fn submit_priced_graph(
+        &self,
+        session: &mut Session<'_>,
+        dataset: u64,
+        budget: Option<u64>,
+    ) -> Vec<Hash> {
         let (input, key) = (
             session.random.random_range(0..INPUT_COUNT),
             session.random.random_range(0..GRAPH_KEY_COUNT),
         );
         let (graph, tenant) = (GraphKey { dataset, input, key }, session.tenant);
         let mut workload = self.create_priced_workload(graph, false);
-        workload.budget =
-            session.random.random_bool(0.15).then(|| session.random.random_range(1..150));
+        workload.budget = budget;
         self.define_workload(&workload);
         // Otherwise the job relies on an earlier upload, which may be deleted or another tenant's.
         let upload_count = if session.random.random_bool(0.85) { 2 } else { 1 };
         if !workload.uploads[..upload_count].iter().all(|upload| send_upload(session, upload)) {
-            return;
+            return Vec::new();
         }
         let mut catalog = self.tenant_catalog.lock();
         catalog.graphs.insert((tenant, graph));
@@ -208,9 +261,31 @@ impl Recorder {
         let mut catalog = self.tenant_catalog.lock();
         if let Some(summary) = summary.filter(|summary| summary.state.is_finished()) {
             catalog.finished_jobs.push((tenant, job));
-            catalog
-                .results
-                .extend(summary.outputs.iter().filter_map(|answer| Some((tenant, answer.result?))));
+            let results = Vec::from_iter(summary.outputs.iter().filter_map(|answer| answer.result));
+            catalog.results.extend(results.iter().map(|result| (tenant, *result)));
+            drop(catalog);
+            if let Some(result) = results.first().filter(|_| session.random.random_bool(0.3)) {
+                self.use_refs(session, *result);
+            }
+            if let Some(result) = results.last().filter(|_| session.random.random_bool(0.6)) {
+                self.share_job(session, job, *result);
+            }
         }
+        workload.steps.into_keys().collect()
+    }
+
+    /// Shares `job` until an expiry or an unshare, and has the recipient read `result`.
+    fn share_job(&self, session: &mut Session<'_>, job: JobId, result: Hash) {
+        let expire_after_ms = session
+            .random
+            .random_bool(0.5)
+            .then(|| session.random.random_range(0..MAX_SHARE_DURATION_MS));
+        let unshare = expire_after_ms.is_none().then_some(Request::Unshare(job));
+        for request in [Request::Share { job, expire_after_ms }].into_iter().chain(unshare) {
+            session.send_request(&request);
+            session.change_node();
+            session.send_request(&Request::GetShared(result));
+        }
+        self.tenant_catalog.lock().shared_results.push((session.tenant, result));
     }
 }

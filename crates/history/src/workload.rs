@@ -44,6 +44,7 @@ pub struct Workload {
     pub(crate) uploads: Vec<Vec<Object>>,
     pub(crate) steps: BTreeMap<Hash, StepDefinition>,
     pub(crate) outputs: Vec<Hash>,
+    pub(crate) output_names: BTreeMap<String, Hash>,
     pub(crate) expensive_step: Option<Hash>,
     /// The bytes of the main output, which occur in no other object.
     pub main_result: Bytes,
@@ -229,7 +230,7 @@ impl Workload {
     }
 
     /// A graph over `input`, a blob or a tree of blobs of under 200 KB in all, whose price follows
-    /// from the formula in `docs/cli.md`. No two steps run one procedure on equal values. No output
+    /// from the formula in `docs/billing.md`. No two steps run one procedure on equal values. No output
     /// demands the step `spare`, unless `demands_all` is set.
     pub(crate) fn create_priced(seed: u64, key: u64, input: &[Object], demands_all: bool) -> Self {
         let mut builder = Builder { salt: format!("{seed}-priced"), ..Builder::default() };
@@ -279,14 +280,14 @@ impl Workload {
             closures.push((ancestry, inputs));
         }
         let (mut steps, mut outputs, mut expensive_step) = (BTreeMap::new(), Vec::new(), None);
-        for label in graph.labels() {
+        for label in graph.labels().iter() {
             let computation = hashes[label.step as usize];
             let (ancestry, inputs) = closures[label.step as usize].clone();
             let step = StepDefinition {
-                result: builder.values[&label.name].last().map(|object| object.handle().hash),
+                result: builder.values[label.name].last().map(|object| object.handle().hash),
                 ancestry: Vec::from_iter(ancestry),
                 inputs: Vec::from_iter(inputs),
-                price: builder.prices.get(&label.name).copied(),
+                price: builder.prices.get(label.name).copied(),
                 is_executed_twice: execute_twice,
             };
             steps.insert(computation, step);
@@ -295,6 +296,9 @@ impl Workload {
                 expensive_step = Some(computation);
             }
         }
+        let labels = graph.labels().iterate_outputs();
+        let output_names =
+            labels.map(|label| (label.name.into(), hashes[label.step as usize])).collect();
         let main_result = builder.read_lines(&["main"]).into();
         let trees = list_trees(builder.values.values().flatten());
         let uploads = builder.uploads;
@@ -306,6 +310,7 @@ impl Workload {
             uploads,
             steps,
             outputs,
+            output_names,
             expensive_step,
             main_result,
         }

@@ -36,11 +36,23 @@ pub struct ScaleOptions {
     /// With this many workers, the coordinator of a large run has no time to execute steps. It is
     /// at least 3, so that one of the other workers can check another.
     pub dedicated_coordinator_worker_count: usize,
+    /// A plan may reserve one worker in this many for the inputs of wide steps. It is positive.
+    pub workers_per_gatherer: usize,
+    /// From this many nodes, one whose host starves it of CPU time is avoided at once. In a smaller
+    /// cluster, each node is a larger share of the slots and of the replicas.
+    pub min_starvation_check_node_count: usize,
     /// A job that must execute this many steps is divided among owners.
     pub min_partitioned_step_count: usize,
+    /// A node lets one node of each grid row read a batch of this many records.
+    pub min_delegated_key_count: usize,
     /// A coordinator probes a node whose reply is half this late, and avoids it if the probe has no
     /// answer for this long. A small cluster has marked the node down by then.
     pub probe_timeout: Duration,
+    /// New jobs wait while graphs and assigned steps take one part in this many of a node's memory for
+    /// graphs, whose rest running steps need. From twice that much, the node is *full*.
+    pub admission_memory_divisor: u64,
+    /// A full worker gets this many steps of a run, at least 1, whenever it has fewer.
+    pub window_step_count: u32,
 }
 
 impl Default for ScaleOptions {
@@ -55,8 +67,13 @@ impl Default for ScaleOptions {
             max_record_peer_count: 24,
             near_peer_count: 24,
             dedicated_coordinator_worker_count: 48,
+            workers_per_gatherer: 48,
+            min_starvation_check_node_count: 24,
             min_partitioned_step_count: 16_384,
+            min_delegated_key_count: 8192,
             probe_timeout: Duration::from_millis(800),
+            admission_memory_divisor: 2,
+            window_step_count: 2048,
         }
     }
 }

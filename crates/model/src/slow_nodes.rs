@@ -10,6 +10,8 @@ pub enum SlowResource {
     Cpu,
     Disk,
     Link,
+    /// It leaves the node so little CPU time that messages queue.
+    Host,
 }
 
 /// Each entry has at least one resource.

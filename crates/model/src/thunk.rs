@@ -153,15 +153,21 @@ impl Operation {
         }
     }
 
+    #[inline]
+    pub(crate) fn count_arguments(&self) -> usize {
+        match self {
+            Self::Apply(application) => 1 + application.paths.len(),
+            Self::SelectPath(_) | Self::SelectRange { .. } | Self::SaltedSelect { .. } => 1,
+            Self::Collect(names) => names.len(),
+        }
+    }
+
+    #[inline]
     pub(crate) fn validate_arguments<T: Copy>(
         &self,
         arguments: &[Argument<T>],
     ) -> Result<(), EncodingError> {
-        let expected_count = match self {
-            Self::Apply(application) => 1 + application.paths.len(),
-            Self::SelectPath(_) | Self::SelectRange { .. } | Self::SaltedSelect { .. } => 1,
-            Self::Collect(names) => names.len(),
-        };
+        let expected_count = self.count_arguments();
         let is_reference = |argument: &Argument<T>| {
             matches!(argument, Argument::Reference(_) | Argument::Shallow(_))
         };
@@ -287,16 +293,29 @@ fn validate_components(relative_path: &str, path: &str) -> Result<(), EncodingEr
     result.map_err(|error| EncodingError(format!("path {}: {error}", quote_name(path))))
 }
 
-fn encode_arguments(output: &mut Vec<u8>, arguments: impl ExactSizeIterator<Item = Argument>) {
+/// Its tag and its hash.
+const ENCODED_ARGUMENT_BYTES: usize = 33;
+
+/// The tag of `argument`.
+#[inline]
+pub(crate) fn encode_argument<T>(argument: Argument<T>) -> u8 {
+    match argument {
+        Argument::Object(_) => 0,
+        Argument::Reference(_) => 1,
+        Argument::Strict(_) => 2,
+        Argument::Shallow(_) => 3,
+        Argument::Lazy(_) => 4,
+    }
+}
+
+#[inline]
+pub(crate) fn encode_arguments(
+    output: &mut Vec<u8>,
+    arguments: impl ExactSizeIterator<Item = Argument>,
+) {
     write_count(output, arguments.len());
     for argument in arguments {
-        output.push(match argument {
-            Argument::Object(_) => 0,
-            Argument::Reference(_) => 1,
-            Argument::Strict(_) => 2,
-            Argument::Shallow(_) => 3,
-            Argument::Lazy(_) => 4,
-        });
+        output.push(encode_argument(argument));
         output.extend_from_slice(&argument.get_target().0);
     }
 }
@@ -320,7 +339,7 @@ impl Thunk {
 
     /// An upper bound on the length of [`Self::encode`].
     pub fn measure_encoding(&self) -> u64 {
-        self.operation.measure_encoding() + 33 * self.arguments.len() as u64
+        self.operation.measure_encoding() + (ENCODED_ARGUMENT_BYTES * self.arguments.len()) as u64
     }
 
     pub fn encode(&self) -> Vec<u8> {

@@ -91,6 +91,13 @@ impl ClusterView {
         if segment == self.ring.points.len() { 0 } else { segment }
     }
 
+    /// The first member in the preference order of `position`, whatever its state.
+    #[inline]
+    pub fn find_ring_owner(&self, position: Position) -> Option<NodeIndex> {
+        let (_, offset) = self.ring.points.get(self.find_segment(position))?;
+        Some(self.members[*offset as usize].index)
+    }
+
     /// The first and last position of the segment of `position`, cut at the ends of the ring.
     pub fn get_segment_bounds(&self, position: Position) -> HashRange {
         let (segment, points) = (self.ring.count_points_before(position), &self.ring.points);

@@ -13,6 +13,12 @@ thread_local! {
 #[error("malformed binary encoding: {0}")]
 pub struct DecodeError(String);
 
+impl DecodeError {
+    pub(crate) fn new(message: &str) -> Self {
+        Self(message.into())
+    }
+}
+
 pub fn encode<T: Serialize>(value: &T) -> Vec<u8> {
     postcard::to_vec(value).expect("every sequence has a known length")
 }
@@ -73,9 +79,15 @@ pub fn decode_versioned<'a, T: Deserialize<'a>>(
     decode(strip_version(version, bytes)?)
 }
 
+/// Also returns the bytes that follow the value.
+pub(crate) fn split_prefix<'a, T: Deserialize<'a>>(
+    bytes: &'a [u8],
+) -> Result<(T, &'a [u8]), DecodeError> {
+    postcard::take_from_bytes(bytes).map_err(|error| DecodeError(error.to_string()))
+}
+
 pub(crate) fn decode_prefix<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {
-    let result = postcard::take_from_bytes(bytes).map(|(value, _)| value);
-    result.map_err(|error| DecodeError(error.to_string()))
+    split_prefix(bytes).map(|(value, _)| value)
 }
 
 pub(crate) fn strip_version(version: u8, bytes: &[u8]) -> Result<&[u8], DecodeError> {

@@ -226,7 +226,7 @@ fn stored_description_keeps_its_semantics_version() {
             graph.compute_hashes(),
             [Thunk::decode(&thunk.concat()).unwrap().compute_hash()]
         );
-        assert_eq!(graph.encode()[..2], [2, 1]);
+        assert_eq!(graph.encode()[..2], [3, 1]);
     }
     assert!(decode(&[2, 9]).unwrap_err().to_string().contains("semantics version 9"));
 }

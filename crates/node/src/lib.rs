@@ -29,11 +29,11 @@ mod worker;
 pub use billing::{Billing, sum_payments};
 pub use component::Component;
 pub use hashfold_scheduler::PlacementPolicy;
-pub use jobs::{Jobs, extract_ancestry};
+pub use jobs::{Jobs, StepScope, extract_ancestry};
 pub use maintenance::{HealthReport, HealthSurvey, Maintenance};
 pub use options::NodeOptions;
-pub use processor::{Processor, SimulatedProcessor, ThreadClock};
-pub use retention::{DeletionStatus, Retention, Uploader};
+pub use processor::{CpuTimes, Processor, SimulatedProcessor, ThreadClock};
+pub use retention::{DeletionStatus, RefUpdate, Retention, Uploader};
 pub use services::{Services, StartError};
 pub use storage::{AbsenceProof, ObjectStatus, Storage};
 pub use types::{
@@ -78,17 +78,32 @@ impl Node {
         tasks: Tasks,
         engine: Arc<dyn Engine>,
     ) -> Result<Self, StartError> {
+        Self::start_after(options, disk, transport, tasks, engine, async |_| Ok(())).await
+    }
+
+    /// Runs `prepare` while the node only votes and holds replicas. No job, review or removal runs on
+    /// it before `prepare` has returned.
+    pub async fn start_after<E: From<StartError>>(
+        options: NodeOptions,
+        disk: Arc<dyn Disk>,
+        transport: Transport,
+        tasks: Tasks,
+        engine: Arc<dyn Engine>,
+        prepare: impl AsyncFnOnce(Services) -> Result<(), E>,
+    ) -> Result<Self, E> {
         let (reporter, conflicts) = faults::create_reporter();
-        let (loans, releases) = services::Loans::new(options.seed);
+        let (remote_pins, releases) = services::RemotePins::new(options.seed);
         let services =
-            Services::start(options, disk, transport, tasks, engine, reporter, loans).await?;
+            Services::start(options, disk, transport, tasks, engine, reporter, remote_pins).await?;
+        prepare(services.clone()).await?;
         let fault_log = FaultLog::start(&services, conflicts);
         let maintenance = Maintenance::start(&services);
         let storage = Storage::start(&services, &maintenance);
         let billing = Billing::start(&services, &storage);
         let coordinator = Coordinator::start(&services, &storage, &billing, &fault_log);
         let reviewer = Reviewer::start(&services, &storage, &fault_log, &coordinator);
-        let worker = Worker::start(&services, &fault_log, &coordinator, releases)?;
+        let worker = Worker::start(&services, &fault_log, &coordinator, releases)
+            .map_err(StartError::from)?;
         let retention = Retention::start(&services, &maintenance, &storage, &fault_log, &worker);
         let jobs =
             Jobs::start(&services, &storage, &fault_log, &coordinator, &reviewer, &retention);
@@ -102,10 +117,14 @@ impl Node {
             jobs,
         });
         node.register(|node, _, request| node.handle_health_request(request));
-        node.register(|node, _, rpc::GetSpeed| node.services.clone().report_speed());
+        node.register(|node, _, request| node.services.clone().serve_locations(request));
+        node.register(|node, _, request| node.services.clone().serve_lookups(request));
+        node.register(|node, _, request| node.services.clone().report_speed(request));
+        node.register(|node, _, rpc::MeasureStarvation| node.services.clone().report_starvation());
         node.tasks.spawn(node.clone().probe_disks());
         node.tasks.spawn(node.services.clone().monitor_connectivity());
         node.tasks.spawn(node.services.clone().monitor_speed());
+        node.tasks.spawn(node.services.clone().monitor_starvation());
         Ok(node)
     }
 

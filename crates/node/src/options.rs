@@ -13,6 +13,8 @@ pub struct NodeOptions {
     pub replication: ReplicationOptions,
     /// The number of steps of one tenant that execute at once.
     pub slot_count: u32,
+    /// The threads that are worth starting for one computation. At least 1.
+    pub core_count: u32,
     pub memory_cache_bytes: u64,
     pub disk_cache_bytes: u64,
     /// Bounds the inputs that are fetched for steps that have not started.
@@ -27,6 +29,8 @@ pub struct NodeOptions {
     pub measure_memory_bytes: fn() -> Option<u64>,
     /// Makes the global allocator return its free memory to the kernel.
     pub release_freed_memory: fn(),
+    /// Touches the pages for this many bytes of allocations in the background.
+    pub prepare_heap: fn(u64),
     /// Called by each execution thread as it starts.
     pub initialize_execution_thread: fn(),
     pub processor: Arc<dyn Processor>,
@@ -59,6 +63,7 @@ impl NodeOptions {
             seed: control.seed,
             replication: ReplicationOptions::new(control.seed),
             control,
+            core_count: 4,
             memory_cache_bytes: 512 << 20,
             disk_cache_bytes: 16 << 30,
             prefetch_budget_bytes: 256 << 20,
@@ -68,6 +73,7 @@ impl NodeOptions {
             memory_pressure_bytes: 16 << 30,
             measure_memory_bytes: || None,
             release_freed_memory: || {},
+            prepare_heap: |_| {},
             initialize_execution_thread: || {},
             processor: Arc::new(SimulatedProcessor::default()),
             execution_timeout: Duration::from_secs(3600),

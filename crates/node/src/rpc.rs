@@ -5,8 +5,8 @@ use bytes::Bytes;
 use hashfold_model::{Handle, Hash, JobId, Location, NodeIndex, StepIndex, StepRecord, TenantId};
 use hashfold_replication::Grant;
 use hashfold_scheduler::{
-    Assignment, Epoch, KnownValue, LoadSignal, Loan, Refusal, Report, RunContext, RunId, RunOwner,
-    Spending, StepRequest, Ticket, WorkerStatus,
+    Assignment, Epoch, KnownValue, LoadSignal, Refusal, RemotePin, Report, RunContext, RunId,
+    RunOwner, RunStepId, Spending, StepRequest, WorkerStatus,
 };
 use hashfold_transport::{Lane, Rpc};
 use serde::{Deserialize, Serialize};
@@ -29,6 +29,7 @@ macro_rules! define_rpc {
     };
 }
 
+pub mod delegation;
 pub mod partitions;
 pub mod takeover;
 
@@ -49,35 +50,54 @@ pub struct Deliver {
 }
 define_rpc!(Deliver, 401, ());
 
+impl Deliver {
+    pub fn count_bytes(&self) -> u64 {
+        KnownValue::count_bytes(&self.values)
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 pub struct DeliverBulk(pub Deliver);
 define_rpc!(DeliverBulk, 460, (), Lane::Bulk);
 
+/// To a forwarder, which replies once it has passed `message` on.
+#[derive(Serialize, Deserialize)]
+pub struct ForwardValues {
+    pub gatherer: NodeIndex,
+    pub message: Deliver,
+}
+define_rpc!(ForwardValues, 466, ());
+
+/// From a forwarder to a gatherer.
+#[derive(Serialize, Deserialize)]
+pub struct DeliverBatch(pub Vec<Deliver>);
+define_rpc!(DeliverBatch, 467, ());
+
 /// If it is lost, the values stay live until their run ends.
 #[derive(Serialize, Deserialize)]
-pub struct ReleaseLoans(pub Vec<(RunId, u64)>);
-define_rpc!(ReleaseLoans, 461, ());
+pub struct ReleasePins(pub Vec<(RunId, u64)>);
+define_rpc!(ReleasePins, 461, ());
 
-/// Asks for a loan of each of `values` that the receiver has.
+/// Asks for a remote pin of each of `values` that the receiver has.
 #[derive(Serialize, Deserialize)]
-pub struct BorrowValues {
+pub struct AcquirePins {
     pub run: RunId,
     pub values: Vec<(StepIndex, Handle)>,
 }
-define_rpc!(BorrowValues, 465, LentValues, Lane::Bulk);
+define_rpc!(AcquirePins, 465, PinnedValues, Lane::Bulk);
 
 #[derive(Default, Serialize, Deserialize)]
-pub struct LentValues {
-    pub values: Vec<LentValue>,
+pub struct PinnedValues {
+    pub values: Vec<PinnedValue>,
     /// The requested steps whose values a step on the sender may still read.
     pub awaited_steps: Vec<StepIndex>,
 }
 
 #[derive(Serialize, Deserialize)]
-pub struct LentValue {
+pub struct PinnedValue {
     pub step: StepIndex,
-    pub loan: Loan,
-    /// The loan includes every object that the value reaches.
+    pub remote_pin: RemotePin,
+    /// The remote pin includes every object that the value reaches.
     pub has_closure: bool,
 }
 
@@ -173,10 +193,15 @@ define_rpc!(LoadTimeline, 471, Option<Timeline>);
 pub struct WriteForGroup(pub Arc<Vec<(Hash, StepRecord)>>);
 define_rpc!(WriteForGroup, 413, Option<WrittenBatch>);
 
+/// From a group's writer to the cluster's, with the same reply.
+#[derive(Serialize, Deserialize)]
+pub struct WriteForCluster(pub Arc<Vec<(Hash, StepRecord)>>);
+define_rpc!(WriteForCluster, 418, Option<WrittenBatch>);
+
 /// Three replicas have every record of the batch.
 #[derive(Serialize, Deserialize)]
 pub struct WrittenBatch {
-    /// The acknowledged records that have a rival claim or a diagnostic, with their indexes.
+    /// The acknowledged records that have a conflicting claim or a diagnostic, with their indexes.
     pub changed_records: Vec<(usize, StepRecord)>,
     /// The replies for these records may have lacked earlier claims.
     pub displaced_indexes: Vec<usize>,
@@ -207,7 +232,7 @@ define_rpc!(ReportUnusedObjects, 412, (), Lane::Bulk);
 /// From a nested run to its job's coordinator. The reply is false if the job's run has ended.
 #[derive(Serialize, Deserialize)]
 pub struct ReportSpending {
-    pub payer: Ticket,
+    pub payer: RunStepId,
     pub spending: Spending,
 }
 define_rpc!(ReportSpending, 421, bool);
@@ -278,12 +303,27 @@ pub struct ClaimResampledThunks {
 define_rpc!(ClaimResampledThunks, 448, Vec<bool>);
 
 #[derive(Serialize, Deserialize)]
-pub struct GetSpeed;
+pub struct GetSpeed {
+    pub measures_cpu: bool,
+}
 define_rpc!(GetSpeed, 439, Speed);
+
+/// Asks whether the receiver's host leaves it almost no CPU time.
+#[derive(Serialize, Deserialize)]
+pub struct MeasureStarvation;
+define_rpc!(MeasureStarvation, 438, HostLoad);
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct HostLoad {
+    pub is_starved: bool,
+    /// The host's total, which every node on that host reads alike.
+    pub idle_time: Option<Duration>,
+}
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Speed {
-    pub fuel_per_second: u64,
+    /// `None` unless it was requested.
+    pub fuel_per_second: Option<u64>,
     /// The time of a disk read beyond what the disk's load explains.
     pub read_delay: Duration,
     pub sync_delay: Duration,

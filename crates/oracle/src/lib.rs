@@ -4,7 +4,11 @@
 //! receive, and none of the code that implements retention or billing.
 
 mod billing;
+mod refs;
 mod retention;
+mod shares;
 
 pub use billing::{Bill, BillingOracle, Charge};
+pub use refs::{RefKey, RefOracle};
 pub use retention::{Expectation, Interval, RequestId, RetentionOracle};
+pub use shares::ShareOracle;

@@ -3,6 +3,7 @@
 //! A request may take effect at any time between its start and its end. One that has not ended
 //! may take effect at any later time. Times only need to order events.
 
+use crate::{RefKey, RefOracle};
 use hashfold_model::{Hash, JobId};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -17,7 +18,7 @@ pub struct RequestId(usize);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Expectation {
-    /// A confirmed upload or a retained job keeps the object.
+    /// A confirmed upload, a retained job or a ref keeps the object.
     Readable,
     /// A confirmed deletion followed every request that stored the object.
     Deleted,
@@ -35,6 +36,7 @@ struct ObjectHistory {
     confirmed_deletions: Vec<Interval>,
     /// From when the object is kept until one of the jobs is released.
     job_roots: Vec<(u64, Vec<JobId>)>,
+    refs: Vec<RefKey>,
 }
 
 #[derive(Clone, Default)]
@@ -45,6 +47,7 @@ pub struct RetentionOracle {
     objects: BTreeMap<Hash, ObjectHistory>,
     /// The start of the first attempt to release each job.
     releases: BTreeMap<JobId, u64>,
+    pub refs: RefOracle,
 }
 
 impl RetentionOracle {
@@ -125,6 +128,12 @@ impl RetentionOracle {
         });
     }
 
+    /// Records that a request has added a version that names `hash`.
+    pub fn confirm_ref(&mut self, key: RefKey, request_id: u128, hash: Hash, time: u64) {
+        self.update_closure(&[hash], |object| object.refs.push(key.clone()));
+        self.refs.confirm_version(key, request_id, hash, time);
+    }
+
     pub fn start_release(&mut self, job: JobId, start: u64) {
         self.releases.entry(job).and_modify(|first| *first = start.min(*first)).or_insert(start);
     }
@@ -163,7 +172,10 @@ impl RetentionOracle {
         let is_retained = |(time, jobs): &(u64, Vec<JobId>)| {
             *time < read.start && !jobs.iter().any(|job| self.may_be_released(*job, read.end))
         };
-        if object.job_roots.iter().any(is_retained) || self.is_uploaded(hash, read) {
+        if object.job_roots.iter().any(is_retained)
+            || object.refs.iter().any(|key| self.refs.find_retained_hash(key, read).is_some())
+            || self.is_uploaded(hash, read)
+        {
             return Expectation::Readable;
         }
         let writes = object.writes.iter().map(|request| self.requests[request.0]);

@@ -5,6 +5,7 @@
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
+mod export;
 mod messages;
 mod objects;
 mod placement;
@@ -20,16 +21,18 @@ mod transfer;
 mod types;
 mod write_gate;
 
+pub use export::{ExportCursor, ExportPage, ExportedObject, ExportedRecord};
 pub use objects::{FencingToken, Grant, GrantState, UNKNOWN_PIN};
 pub use placement::{PREVIOUS_VIEW_RETENTION, is_development_cluster};
 pub use quorum::split_by_size;
+pub use records::TableId;
 pub use repair::RepairTracker;
 pub use slow_nodes::SpeedMonitor;
 pub use transfer::TransferMeter;
 pub use types::{
     Effort, ExpectedBlob, FaultReporter, GrantedObject, Health, LocateError, Missing, PersistError,
     PolicySource, QuotaError, ReadBarrier, ReplicationOptions, StoreError, Tombstones, Unavailable,
-    UploadContents,
+    UploadContents, WriteBarrier,
 };
 pub use write_gate::DrainMark;
 
@@ -98,6 +101,7 @@ impl Replication {
             repair: Default::default(),
             stripes: Default::default(),
             write_gate: Default::default(),
+            feed: Default::default(),
         });
         records::register_handlers(&state);
         objects::register_handlers(&state);
@@ -273,7 +277,9 @@ impl Replication {
         grant: Grant,
         objects: Vec<Location>,
     ) -> Vec<Result<(), PersistError>> {
-        self.begin_foreground_work().persist_objects(grant, objects, async { true }).await
+        self.begin_foreground_work()
+            .persist_objects(grant, objects, async { true }, WriteBarrier::Immediate)
+            .await
     }
 
     /// Like [`Self::persist_objects`], but awaits `may_grant` between the copies and their records.
@@ -283,8 +289,9 @@ impl Replication {
         grant: Grant,
         objects: Vec<Location>,
         may_grant: impl Future<Output = bool>,
+        barrier: WriteBarrier,
     ) -> Vec<Result<(), PersistError>> {
-        self.begin_foreground_work().persist_objects(grant, objects, may_grant).await
+        self.begin_foreground_work().persist_objects(grant, objects, may_grant, barrier).await
     }
 
     /// Those of `hashes` that are granted to `tenant`. Their copies are confirmed with
@@ -321,7 +328,9 @@ impl Replication {
         tenant: TenantId,
         objects: Vec<Location>,
     ) -> Vec<Result<(), PersistError>> {
-        self.state.persist_objects(Grant::new(tenant), objects, async { true }).await
+        self.state
+            .persist_objects(Grant::new(tenant), objects, async { true }, WriteBarrier::Immediate)
+            .await
     }
 
     /// Brings objects into the local cache, each once however many callers ask. Pin an object

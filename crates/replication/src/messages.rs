@@ -34,7 +34,6 @@ declare_rpcs! {
     216: ReleaseStorage => (),
     217: CheckSpace => bool,
     220: ReadObjects => Vec<Content>,
-    221: ReadChunk => Bytes,
     222: FindObjects => Vec<u32>,
     230: RequestRepair => (),
     231: FindCopies => Vec<bool>,
@@ -135,6 +134,8 @@ pub struct WriteUploadChunk {
     pub upload: UploadId,
     pub tenant: TenantId,
     pub successors: NodeList,
+    /// The holder on which steps are expected to read the blob. The others bypass the page cache.
+    pub sole_reader: Option<NodeIndex>,
     pub index: u64,
     #[serde(deserialize_with = "hashfold_model::wire::deserialize_transient")]
     pub bytes: Bytes,
@@ -160,6 +161,17 @@ pub struct AbortUpload {
 pub struct ReadObjects {
     pub hashes: Vec<Hash>,
     pub mode: ReadMode,
+    /// In [`ReadMode::Forwarded`], the reader's [`TreePosition::depth`] for each hash.
+    pub depths: Vec<u32>,
+}
+
+/// A reader's position in an object's broadcast tree.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct TreePosition {
+    /// The number of forwarders between the source and the reader.
+    pub depth: u32,
+    /// The nearest live ones, parent first.
+    pub ancestors: NodeList,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -178,17 +190,32 @@ pub enum Content {
     Object(Kind, #[serde(deserialize_with = "hashfold_model::wire::deserialize_payload")] Bytes),
     /// The chunk hashes of a large blob, whose chunks are read with [`ReadChunk`].
     ChunkHashes(Bytes),
-    /// The reader's nearest ancestors in the object's broadcast tree, parent first.
-    Redirect(NodeList),
+    Redirect(TreePosition),
     /// The reply was full or the object is still arriving. The reader asks again.
     Deferred,
 }
 
-/// Waits for the chunk if the receiver is downloading the blob.
+/// Waits for the chunk if the receiver is downloading the blob at a depth below `depth`.
 #[derive(Serialize, Deserialize)]
 pub struct ReadChunk {
     pub hash: Hash,
     pub index: u64,
+    /// The reader's [`TreePosition::depth`].
+    pub depth: u32,
+}
+
+impl Rpc for ReadChunk {
+    const METHOD: u16 = 221;
+    const LANE: Lane = Lane::Small;
+    type Reply = Option<Bytes>;
+
+    fn into_raw_reply(reply: Self::Reply) -> Result<Bytes, Self::Reply> {
+        reply.ok_or(None)
+    }
+
+    fn from_raw_reply(bytes: Bytes) -> Option<Self::Reply> {
+        Some(Some(bytes))
+    }
 }
 
 /// The reply lists the offsets of the objects that the receiver has, cached or durable.

@@ -86,8 +86,9 @@ impl PlacementHistory {
         let now = Instant::now();
         if view.version() != self.view.version() {
             let replaced = std::mem::replace(&mut self.view, view.clone());
-            if now - self.view_changed_at >= MIN_VIEW_LIFETIME
-                || !replaced.members().is_empty() && has_data()
+            // The view before this node's admission has no members, and so placed nothing.
+            if !replaced.members().is_empty()
+                && (now - self.view_changed_at >= MIN_VIEW_LIFETIME || has_data())
             {
                 if self.previous_views.len() == MAX_PREVIOUS_VIEW_COUNT {
                     // The oldest view placed the most data, so it stays.
@@ -136,6 +137,8 @@ struct ReaderCost {
     /// The recent views in which writes passed over the node.
     down_view_count: u8,
     is_remote: bool,
+    /// A small request needs a relay, and a large one a new connection.
+    is_distant: bool,
 }
 
 pub fn is_voting(member: &Member) -> bool {
@@ -361,9 +364,14 @@ impl Router {
         let nodes = self.view.select_nodes(position, REPLICA_COUNT, |member| {
             member.can_hold_replicas() && self.is_reachable(member.index)
         });
+        let width = self.transport.get_grid_width();
         let create_reader = |node: NodeIndex| {
             let is_slow = self.avoided_nodes.contains(&node) || self.stalled_nodes.contains(&node);
-            (ReaderCost { is_slow, is_remote: node != local_index, ..Default::default() }, node)
+            let is_distant = width.is_some_and(|width| {
+                node / width != local_index / width && node % width != local_index % width
+            });
+            let is_remote = node != local_index;
+            (ReaderCost { is_slow, is_remote, is_distant, ..Default::default() }, node)
         };
         let mut readers: SmallVec<[_; REPLICA_COUNT]> =
             nodes.into_iter().map(create_reader).collect();

@@ -7,6 +7,7 @@ use crate::placement::{Router, SegmentCache, is_full_replica_set, is_voting};
 use crate::state::State;
 use futures::{StreamExt, stream::FuturesUnordered};
 use hashfold_model::{ClusterView, Map, Member, NodeIndex, NodeList, Position, REPLICA_COUNT, Set};
+use hashfold_transport::coalesce_sends;
 use std::{
     cell::RefCell,
     collections::{BTreeMap, BTreeSet},
@@ -163,6 +164,8 @@ impl QuorumWrite {
         let started_at = Instant::now();
         let mut acknowledged_at: Option<Instant> = None;
         let mut hedged_at = started_at;
+        // The router has used these only where no other node would do.
+        let earlier_outliers = state.list_slow_nodes();
         let mut windows = Map::<NodeIndex, Arc<Semaphore>>::default();
         let mut messages = BTreeMap::<usize, Message>::new();
         let mut replies = FuturesUnordered::new();
@@ -196,14 +199,15 @@ impl QuorumWrite {
                 let delay = MIN_HEDGE_DELAY + compute_transfer_allowance(size_bytes) / 4;
                 time.max(hedged_at) + delay.max(time - started_at)
             });
+            let next_reply = coalesce_sends(replies.next());
             let reply = match hedge_time {
                 Some(time) => {
                     let deadline = Instant::now() + OVERDUE_CHECK_INTERVAL;
                     let deadline =
                         if time > Instant::now() { time.min(deadline) } else { deadline };
-                    tokio::time::timeout_at(deadline, replies.next()).await.ok().flatten()
+                    tokio::time::timeout_at(deadline, next_reply).await.ok().flatten()
                 }
-                None => replies.next().await,
+                None => next_reply.await,
             };
             let can_retry = acknowledged_at.unwrap_or(started_at).elapsed() < PROGRESS_TIMEOUT;
             let Some((id, rejected_offsets)) = reply else {
@@ -219,11 +223,16 @@ impl QuorumWrite {
                 if slow_nodes.len() > MIN_HEDGED_NODE_COUNT.max(windows.len() / 8) {
                     slow_nodes.clear();
                 }
+                let mut new_outliers = state.list_slow_nodes();
+                new_outliers.retain(|node| !earlier_outliers.contains(node));
                 let is_slow = |message: &&mut Message| {
-                    slow_nodes.contains(&message.node) && !message.is_hedged
+                    (slow_nodes.contains(&message.node) || new_outliers.contains(&message.node))
+                        && !message.is_hedged
                 };
                 for message in messages.values_mut().filter(is_slow) {
-                    state.avoid_slow_node(message.node);
+                    if !new_outliers.contains(&message.node) {
+                        state.avoid_slow_node(message.node);
+                    }
                     self.finish_message(message, None, true);
                     message.is_hedged = true;
                 }
@@ -313,6 +322,8 @@ impl QuorumWrite {
             let item = &mut self.items[*index as usize];
             item.pending_count -= u8::from(!message.is_hedged);
             if is_accepted {
+                let is_repeated = item.acknowledged_nodes.contains(&message.node);
+                assert!(!is_repeated, "I8: node {} counts as two replicas", message.node);
                 item.acknowledged_nodes.push(message.node);
             }
             let expected_count = item.acknowledged_nodes.len() + usize::from(item.pending_count);

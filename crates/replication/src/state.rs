@@ -1,5 +1,6 @@
 //! The state that the crate's modules share, and their common way to call and serve peers.
 
+use crate::WriteBarrier;
 use crate::objects::{Accounts, Collector, IncomingUploads};
 use crate::placement::{PlacementHistory, Router};
 use crate::quorum::compute_transfer_allowance;
@@ -9,6 +10,7 @@ use crate::stripes::StripeState;
 use crate::transfer::TransferState;
 use crate::write_gate::WriteGate;
 use crate::{FaultReporter, ReplicationOptions};
+use bytes::Bytes;
 use hashfold_model::{ClusterView, Hash, MemberRole, NodeIndex, Set};
 use hashfold_store::ObjectStore;
 use hashfold_transport::{Lane, Rpc, Tasks, Transport, watch};
@@ -44,6 +46,7 @@ pub struct State {
     pub repair: RepairState,
     pub stripes: StripeState,
     pub write_gate: WriteGate,
+    pub feed: crate::export::RecordFeed,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -65,6 +68,14 @@ impl<R: Rpc> Rpc for Addressed<R> {
     const METHOD: u16 = R::METHOD;
     const LANE: Lane = R::LANE;
     type Reply = R::Reply;
+
+    fn into_raw_reply(reply: R::Reply) -> Result<Bytes, R::Reply> {
+        R::into_raw_reply(reply)
+    }
+
+    fn from_raw_reply(bytes: Bytes) -> Option<R::Reply> {
+        R::from_raw_reply(bytes)
+    }
 }
 
 /// The same request on the bulk lane.
@@ -75,6 +86,14 @@ impl<R: Rpc> Rpc for Bulk<R> {
     const METHOD: u16 = R::METHOD + 50;
     const LANE: Lane = Lane::Bulk;
     type Reply = R::Reply;
+
+    fn into_raw_reply(reply: R::Reply) -> Result<Bytes, R::Reply> {
+        R::into_raw_reply(reply)
+    }
+
+    fn from_raw_reply(bytes: Bytes) -> Option<R::Reply> {
+        R::from_raw_reply(bytes)
+    }
 }
 
 impl State {
@@ -83,8 +102,17 @@ impl State {
     }
 
     pub async fn wait_for_read_barrier(&self) -> bool {
+        self.wait_for_write_barrier(WriteBarrier::Immediate).await
+    }
+
+    pub async fn wait_for_write_barrier(&self, barrier: WriteBarrier) -> bool {
+        let upload_start = match barrier {
+            WriteBarrier::Immediate => None,
+            WriteBarrier::AfterUpload(start_time) => Some(start_time),
+            WriteBarrier::Omitted => return true,
+        };
         match &self.options.read_barrier {
-            Some(barrier) => barrier.0().await,
+            Some(barrier) => barrier.0(upload_start).await,
             None => true,
         }
     }

@@ -6,6 +6,7 @@ use futures::future::BoxFuture;
 use hashfold_model::{Handle, Hash, Location, StepRecord, StoragePolicy, TenantId};
 use serde::{Deserialize, Serialize};
 use std::{fmt, sync::Arc, time::Duration};
+use tokio::time::Instant;
 
 #[derive(Clone, Debug)]
 pub struct ReplicationOptions {
@@ -49,13 +50,29 @@ impl ReplicationOptions {
     }
 }
 
+/// The read barrier that ends the write of an object's record.
+#[derive(Clone, Copy, Debug)]
+pub enum WriteBarrier {
+    Immediate,
+    /// An upload that began at this time may wait longer, to spare the leader.
+    AfterUpload(Instant),
+    /// The write counts only once a later log entry has checked a [`hashfold_model::WriteCondition`]
+    /// that this node had reached before it. A tree's record must not follow such a write of an entry.
+    Omitted,
+}
+
 /// Resolves to true once the node's view has every change that was committed before the call, and
-/// to false on a timeout.
+/// to false on a timeout. Its argument is the start of the upload that it ends, if any: a slow upload
+/// may wait longer, to spare the leader.
 #[derive(Clone)]
-pub struct ReadBarrier(pub(crate) Arc<dyn Fn() -> BoxFuture<'static, bool> + Send + Sync>);
+pub struct ReadBarrier(
+    pub(crate) Arc<dyn Fn(Option<Instant>) -> BoxFuture<'static, bool> + Send + Sync>,
+);
 
 impl ReadBarrier {
-    pub fn new(wait: impl Fn() -> BoxFuture<'static, bool> + Send + Sync + 'static) -> Self {
+    pub fn new(
+        wait: impl Fn(Option<Instant>) -> BoxFuture<'static, bool> + Send + Sync + 'static,
+    ) -> Self {
         Self(Arc::new(wait))
     }
 }

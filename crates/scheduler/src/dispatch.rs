@@ -3,7 +3,7 @@
 
 use crate::worker_losses::WorkerLosses;
 use crate::worker_set::WorkerSet;
-use crate::{Binding, Refusal, WorkerCapacity, WorkerStatus};
+use crate::{Binding, Refusal, RunContext, WorkerCapacity, WorkerStatus};
 use hashfold_model::{NodeIndex, StepIndex};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -17,6 +17,9 @@ const MAX_ASSIGNMENT_STEP_COUNT: usize = 8192;
 const PROBE_INTERVAL: Duration = Duration::from_millis(150);
 /// Bounds the rate of the probes of workers that are busy.
 const PROBE_INTERVAL_PER_WORKER: Duration = Duration::from_millis(2);
+/// An idle worker gets the values of its ready steps after one probe interval without progress, and the
+/// steps after this many. A step that was sent twice makes the run repeat its block's claims at the end.
+const STEP_RESEND_FACTOR: u32 = 5;
 /// While steps are retried, a busy worker is sent its ready steps again at this interval.
 const RESEND_INTERVAL: Duration = Duration::from_secs(2);
 const RESEND_INTERVAL_PER_STEP: Duration = Duration::from_micros(100);
@@ -56,15 +59,6 @@ pub(crate) struct Outbox {
     pub revoked: Vec<StepIndex>,
 }
 
-impl Outbox {
-    fn is_empty(&self) -> bool {
-        self.steps.is_empty()
-            && self.forwarded.is_empty()
-            && self.rerouted.is_empty()
-            && self.revoked.is_empty()
-    }
-}
-
 #[derive(Default)]
 struct WorkerState {
     /// The steps that were assigned here. Some have left since.
@@ -74,6 +68,8 @@ struct WorkerState {
     /// The most steps that the last assignment could have, or 0 before the first.
     assignment_limit: usize,
     is_call_in_flight: bool,
+    /// Its last status showed further bytes, so the values that it lacks may be on their way.
+    is_receiving: bool,
     status: Option<WorkerStatus>,
     status_time: Duration,
     /// The totals of sessions that ended.
@@ -82,13 +78,33 @@ struct WorkerState {
     adopted_totals: WorkerStatus,
     last_contact: Duration,
     last_check: Duration,
-    /// When the worker last reported a step or was given one.
+    /// When the worker last reported a step, was given one or received bytes.
     last_progress: Duration,
     /// When the worker was last sent its steps again, or no step was being retried.
     last_resend: Duration,
+    /// Its window may be waiting for a step outside every window, so it gets another.
+    is_window_stalled: bool,
 }
 
 impl WorkerState {
+    fn is_idle(&self) -> bool {
+        let status = self.status.unwrap_or_default();
+        status.queued_count + status.suspended_count + status.active_count == 0
+    }
+
+    /// The most steps that the worker has memory for, if that is limited.
+    fn find_window(&self, window_step_count: u32) -> Option<usize> {
+        let status = self.status.filter(|status| status.is_full)?;
+        let is_open = status.pending_count < window_step_count || self.is_window_stalled;
+        Some(if is_open { window_step_count as usize } else { 0 })
+    }
+
+    fn has_message(&self, window_step_count: u32) -> bool {
+        let Outbox { steps, forwarded, rerouted, revoked } = &self.outbox;
+        !steps.is_empty() && self.find_window(window_step_count) != Some(0)
+            || !(forwarded.is_empty() && rerouted.is_empty() && revoked.is_empty())
+    }
+
     /// Assumes that the running steps have gone on until `now`, unless they were taken back.
     fn get_totals(&self, now: Duration) -> WorkerStatus {
         let (current, earlier) = (self.status.unwrap_or_default(), self.earlier_totals);
@@ -103,6 +119,7 @@ impl WorkerState {
             execution_count: sum_sessions(|totals| totals.execution_count),
             executing_us: sum_sessions(|totals| totals.executing_us) + unreported_us,
             waiting_us: sum_sessions(|totals| totals.waiting_us),
+            queued_us: sum_sessions(|totals| totals.queued_us),
             transferred_bytes: sum_sessions(|totals| totals.transferred_bytes),
             ..current
         }
@@ -119,13 +136,15 @@ pub(crate) struct Dispatcher {
     losses: WorkerLosses,
     workers_to_contact: BTreeSet<NodeIndex>,
     probe_interval: Duration,
+    window_step_count: u32,
     /// Steps were taken back from a worker, and must be planned again.
     pub has_returned_steps: bool,
     pub now: Duration,
 }
 
 impl Dispatcher {
-    pub fn new(step_count: usize, is_nested: bool) -> Self {
+    pub fn new(step_count: usize, context: &RunContext) -> Self {
+        let is_nested = !context.is_described();
         Self {
             placements: vec![StepAssignment::default(); step_count],
             assigned_count: 0,
@@ -135,6 +154,7 @@ impl Dispatcher {
             losses: WorkerLosses::default(),
             workers_to_contact: BTreeSet::new(),
             probe_interval: PROBE_INTERVAL * if is_nested { NESTED_PROBE_FACTOR } else { 1 },
+            window_step_count: context.window_step_count,
             has_returned_steps: false,
             now: Duration::ZERO,
         }
@@ -304,23 +324,35 @@ impl Dispatcher {
             self.reset_worker(node, Refusal::Unavailable);
         }
         self.update_status(node, status);
-        if !self.workers[&node].outbox.is_empty() {
-            self.workers_to_contact.insert(node);
-        }
     }
 
     fn update_status(&mut self, node: NodeIndex, status: WorkerStatus) {
         let worker = self.workers.entry(node).or_default();
         worker.last_contact = self.now;
         if worker.status.is_none_or(|known| known.sequence <= status.sequence) {
+            worker.is_receiving = worker
+                .status
+                .is_some_and(|known| known.transferred_bytes < status.transferred_bytes);
+            if worker.is_receiving {
+                worker.last_progress = self.now;
+            }
             (worker.status, worker.status_time) = (Some(status), self.now);
+        }
+        if worker.has_message(self.window_step_count) {
+            self.workers_to_contact.insert(node);
         }
     }
 
     /// Asks silent workers for their status. A worker that stays idle although one of its steps
     /// `is_ready` has missed a message, so it is sent its steps again, with their values.
     /// If `has_retries`, so is a busy one: the retries may be waiting for that step, and keep it busy.
-    pub fn probe_workers(&mut self, has_retries: bool, is_ready: impl Fn(StepIndex) -> bool) {
+    /// Returns the ready steps of idle workers, which may lack their inputs.
+    pub fn probe_workers(
+        &mut self,
+        has_retries: bool,
+        is_ready: impl Fn(StepIndex) -> bool,
+    ) -> Vec<(NodeIndex, StepIndex)> {
+        let mut starved_steps = Vec::new();
         for node in self.worker_set.iterate_full_workers() {
             let worker = &self.workers[&node];
             if !worker.is_call_in_flight
@@ -332,6 +364,15 @@ impl Dispatcher {
         let busy_interval =
             self.probe_interval + PROBE_INTERVAL_PER_WORKER * self.workers.len() as u32;
         let resend_interval = RESEND_INTERVAL + RESEND_INTERVAL_PER_STEP * self.assigned_count;
+        // Windows follow the ranks of one plan, but the steps of a later one come after them.
+        let mut is_stalled = None;
+        for node in Vec::from_iter(self.iterate_silent_windows()) {
+            let is_idle = |worker: &WorkerState| worker.assigned_count == 0 || worker.is_idle();
+            let is_stalled = *is_stalled
+                .get_or_insert_with(|| has_retries || self.workers.values().all(is_idle));
+            self.workers.entry(node).or_default().is_window_stalled = is_stalled;
+            self.workers_to_contact.insert(node);
+        }
         for (node, worker) in &mut self.workers {
             if !has_retries {
                 worker.last_resend = self.now;
@@ -348,7 +389,7 @@ impl Dispatcher {
             }
             worker.last_check = self.now;
             let status = worker.status.unwrap_or_default();
-            let is_idle = status.queued_count + status.suspended_count + status.active_count == 0;
+            let is_idle = worker.is_idle();
             let is_assigned =
                 |step: &StepIndex| self.placements[*step as usize].worker == Some(*node);
             let is_starved = (is_idle || is_resend_due) && {
@@ -361,17 +402,35 @@ impl Dispatcher {
             if is_resend_due {
                 worker.last_resend = self.now;
             }
+            let idle_time = self.now - worker.last_progress;
             if is_starved
-                && (is_resend_due || self.now >= worker.last_progress + self.probe_interval)
+                && (is_resend_due || idle_time >= self.probe_interval && !worker.is_receiving)
             {
                 worker.steps.sort_unstable();
                 worker.steps.dedup();
+                let steps = worker.steps.iter().copied();
                 // Without a lost handover, the worker lacks only values.
                 let lacks_steps = status.pending_count < worker.assigned_count;
-                let steps = worker.steps.iter().copied();
-                worker.outbox.steps = steps.filter(|step| lacks_steps || is_ready(*step)).collect();
+                if is_resend_due || idle_time >= STEP_RESEND_FACTOR * self.probe_interval {
+                    worker.outbox.steps =
+                        steps.filter(|step| lacks_steps || is_ready(*step)).collect();
+                } else {
+                    starved_steps
+                        .extend(steps.filter(|step| is_ready(*step)).map(|step| (*node, step)));
+                }
             }
         }
+        starved_steps
+    }
+
+    /// The workers whose further steps wait for their windows, and whose status is old.
+    fn iterate_silent_windows(&self) -> impl Iterator<Item = NodeIndex> + '_ {
+        let is_silent = |worker: &WorkerState| {
+            !worker.outbox.steps.is_empty()
+                && worker.find_window(self.window_step_count) == Some(0)
+                && self.now >= worker.last_contact + self.probe_interval
+        };
+        self.workers.iter().filter(move |(_, worker)| is_silent(worker)).map(|(node, _)| *node)
     }
 
     /// The next worker to contact, its message, and whether more steps will follow. Pass the
@@ -380,6 +439,7 @@ impl Dispatcher {
         let (min_count, max_count) = FIRST_ASSIGNMENT_BOUNDS;
         let first_limit =
             (FIRST_ROUND_STEP_COUNT / self.workers.len().max(1)).clamp(min_count, max_count);
+        let first_limit = first_limit.min(self.window_step_count as usize);
         loop {
             let node = self.workers_to_contact.pop_first()?;
             let worker = self.workers.entry(node).or_default();
@@ -388,6 +448,8 @@ impl Dispatcher {
             }
             let limit = (2 * worker.assignment_limit).clamp(first_limit, MAX_ASSIGNMENT_STEP_COUNT);
             worker.assignment_limit = limit;
+            let limit = worker.find_window(self.window_step_count).unwrap_or(limit);
+            worker.is_window_stalled = false;
             let pending = &mut worker.outbox;
             let is_assigned =
                 |step: &StepIndex| self.placements[*step as usize].worker == Some(node);

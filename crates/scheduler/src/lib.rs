@@ -18,6 +18,7 @@ mod planner;
 mod progress;
 mod queue;
 mod shipped_operation;
+mod slot_shares;
 mod topology;
 mod worker_losses;
 mod worker_set;
@@ -27,8 +28,9 @@ pub use bill::{Bill, ProcedureTotals, WaivedTotals};
 pub use ledger::{BlockStatements, Charge, Ledger, PaymentStatus, RecordedCost, Spending};
 pub use messages::{
     AssignedStep, Assignment, Binding, ExecutionMode, ExportDestination, FinishedStep, KnownValue,
-    LazyLimits, LoadSignal, Loan, MissingInput, Payer, Refusal, Report, Route, RunContext, RunId,
-    RunOwner, StepReport, StepRequest, StepResult, TINY_VALUE_BYTES, ValueId, WorkerStatus,
+    LazyLimits, LoadSignal, MissingInput, OutputDurability, Payer, Refusal, RemotePin, Report,
+    Route, RunContext, RunId, RunOwner, StepReport, StepRequest, StepResult, TINY_VALUE_BYTES,
+    ValueId, WorkerStatus,
 };
 pub use partition::{
     Acknowledgement, Consumers, DemandLevel, Epoch, Export, Import, JobSeal, OwnerEntry,
@@ -36,15 +38,18 @@ pub use partition::{
     SealRejection, combine_seals, compute_first_epoch,
 };
 pub use placement::{DiskShortage, WaitReason};
-pub use planner::{PlacementPolicy, Plan, Planner, PlanningState, WorkerCapacity};
+pub use planner::{
+    PlacementPolicy, Plan, Planner, PlanningState, WorkerCapacity, may_need_gatherer,
+};
 pub use progress::{
-    AdoptedWorker, Blocker, CheckPurpose, ComputationRecord, Inheritance, Lender, Manifest,
-    PartitionLayout, PartitionOutcomes, Progress, RecordSummary, RunStatus, StepError,
-    StepResolution, ValueRequests,
+    AdoptedWorker, Blocker, CheckPurpose, ComputationRecord, FaultVisibility, Inheritance,
+    Manifest, PartitionLayout, PartitionOutcomes, PinHolder, Progress, RecordSummary, RunStatus,
+    StepError, StepResolution, ValueRequests,
 };
 pub use queue::{
-    Arrival, Completion, Delivery, Departure, Effects, Fetch, Occupancy, ProducedValue, Queue,
-    QueueData, QueueOptions, QueueSnapshot, Task, Ticket,
+    Arrival, Completion, Delivery, Departure, Effects, Fetch, MAX_HANDOVER_INLINE_BYTES, Occupancy,
+    ProducedValue, Queue, QueueData, QueueOptions, QueueSnapshot, RunStepId, Task,
 };
 pub use shipped_operation::ShippedOperation;
+pub use slot_shares::{ClassLoad, JobClass, SlotShares};
 pub use topology::{Topology, mark_ancestors};

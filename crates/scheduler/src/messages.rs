@@ -1,13 +1,14 @@
 //! What coordinators and workers tell one another. Every message is safe to repeat.
 
 use crate::{
-    BlockStatements, Charge, DiskShortage, Epoch, PartitionIndex, RetryReason, ShippedOperation,
-    Spending, StepAbort, Ticket,
+    BlockStatements, Charge, DiskShortage, Epoch, PartitionIndex, RetryReason, RunStepId,
+    ShippedOperation, Spending, StepAbort,
 };
 use bytes::Bytes;
 use hashfold_model::{
     Claim, CodeOrigin, CodeVariant, DiskId, Edge, Evidence, Handle, Hash, JobId, Limits, Location,
-    Map, NodeIndex, NodeList, Operation, Outcome, StatementId, StepIndex, TenantId, Witness,
+    Map, NodeIndex, NodeList, Operation, Outcome, Priority, StatementId, StepIndex, TenantId,
+    Witness, WriteCondition,
 };
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -40,7 +41,7 @@ pub struct RunOwner {
 /// The described step to which a nested run reports its charges.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Payer {
-    pub ticket: Ticket,
+    pub step_id: RunStepId,
     /// The owner of the step's run when the step awaited the thunks.
     pub owner: NodeIndex,
 }
@@ -57,6 +58,7 @@ pub struct LazyLimits {
 pub struct RunContext {
     pub job: JobId,
     pub tenant: TenantId,
+    pub priority: Priority,
     /// 0 for a job's description, and one more for each enclosing await.
     pub depth: u32,
     /// Every thunk that the run evaluates is also checked.
@@ -83,9 +85,13 @@ pub struct RunContext {
     pub marker_seed: u64,
     /// The number of thunks that one node may evaluate at run time for the job.
     pub thunk_limit: u64,
+    /// See `ScaleOptions::window_step_count`.
+    pub window_step_count: u32,
     /// Nodes that cache the descriptions of lazy arguments.
     pub thunk_holders: NodeList,
     pub lazy_limits: Option<LazyLimits>,
+    /// See `Plan::gatherers`. They take no handover, and their inputs are paced.
+    pub gatherers: NodeList,
     /// The price in credits at which the job stops.
     pub budget: Option<u64>,
     /// Set if workers claim the keys that they execute.
@@ -96,9 +102,15 @@ pub struct RunContext {
     pub relocated_bytes: u64,
     /// The timeouts of the enclosing steps. Each level would otherwise repeat them for every retry.
     pub timeout_count: u8,
+    /// The job's `Finish` can check it, so a worker that has it needs no barrier for an output.
+    pub write_condition: Option<WriteCondition>,
 }
 
 impl RunContext {
+    pub fn get_class(&self) -> crate::JobClass {
+        crate::JobClass { tenant: self.tenant, priority: self.priority }
+    }
+
     /// Whether the job's stored description has the run's steps.
     pub fn is_described(&self) -> bool {
         self.depth == 0
@@ -114,6 +126,7 @@ impl RunContext {
         Self {
             job,
             tenant,
+            priority: Priority::default(),
             depth: 0,
             executes_twice: false,
             is_check: false,
@@ -126,13 +139,16 @@ impl RunContext {
             requires_whole_costs: false,
             marker_seed: 0,
             thunk_limit,
+            window_step_count: hashfold_model::ScaleOptions::default().window_step_count,
             thunk_holders: NodeList::new(),
             lazy_limits: None,
+            gatherers: NodeList::new(),
             budget: None,
             block_statements: None,
             payer: None,
             relocated_bytes: 0,
             timeout_count: 0,
+            write_condition: None,
         }
     }
 
@@ -199,14 +215,14 @@ pub struct KnownValue {
     pub key_prefix: Option<u64>,
     /// The bytes of a small blob.
     pub bytes: Option<Bytes>,
-    pub loan: Option<Loan>,
+    pub remote_pin: Option<RemotePin>,
 }
 
-/// The lender keeps a value live until the receiver releases the loan.
+/// The holder keeps a value live until the receiver releases the remote pin.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Loan {
-    pub lender: NodeIndex,
-    /// The loan ends with the lender's run of this partition, which may not be the receiver's.
+pub struct RemotePin {
+    pub holder: NodeIndex,
+    /// The remote pin ends with the holder's run of this partition, which may not be the receiver's.
     pub partition: PartitionIndex,
     pub id: u64,
 }
@@ -291,6 +307,8 @@ pub struct AssignedStep {
     pub is_transient: bool,
     /// The step may be handed to any other worker.
     pub is_movable: bool,
+    /// The copy of a straggler. If it is slow too, all nodes are loaded, so it is not copied again.
+    pub is_copy: bool,
     /// An object that the step or its value reaches by reference was missing, so the memo hits of its
     /// thunks count only with their bytes.
     pub requires_bytes: bool,
@@ -315,6 +333,13 @@ pub struct Route {
     pub destinations: NodeList,
     pub exports: Box<[ExportDestination]>,
     pub pushes_bytes: bool,
+}
+
+impl KnownValue {
+    /// The size of the bytes that travel with `values`.
+    pub fn count_bytes(values: &[Self]) -> u64 {
+        values.iter().flat_map(|value| &value.bytes).map(|bytes| bytes.len() as u64).sum()
+    }
 }
 
 /// Additions to a worker's part of a run. An empty assignment asks for the worker's status.
@@ -401,6 +426,16 @@ pub struct StepRequest {
     pub shared_inputs: Vec<u64>,
 }
 
+/// What a worker has done for a value that its job returns.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OutputDurability {
+    Cached,
+    /// It is durable if the [`RunContext::write_condition`] of the run's first owner still holds.
+    Conditional,
+    /// Three nodes have synced the value and its record.
+    Durable,
+}
+
 /// A step whose outcome is acknowledged under its resolved key.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FinishedStep {
@@ -420,8 +455,7 @@ pub struct FinishedStep {
     pub is_unchecked_hit: bool,
     /// The step had [`ExecutionMode::Check`], and so used the code that the check asked for.
     pub is_check: bool,
-    /// Three nodes have synced the value.
-    pub is_durable: bool,
+    pub durability: OutputDurability,
     /// The step's executions, and the answers of its thunks unless they were reported already.
     pub charges: SmallVec<[Charge; 1]>,
     pub diagnostic: String,
@@ -479,11 +513,15 @@ pub struct WorkerStatus {
     pub pending_count: u32,
     /// Steps that occupy a slot.
     pub running_count: u32,
+    /// The worker lacks the memory for more than a window of further steps.
+    pub is_full: bool,
     pub execution_count: u64,
     /// Includes the time so far of the steps that have not ended.
     pub executing_us: u64,
     /// Slot time that was unused while a step waited for data.
     pub waiting_us: u64,
+    /// Slot time that other jobs used while a step was runnable.
+    pub queued_us: u64,
     pub transferred_bytes: u64,
 }
 

@@ -46,6 +46,7 @@ pub struct Settings {
     pub repair_grace_period: Duration,
     ignores_syncs: bool,
     pub storage_policy: Option<StoragePolicy>,
+    pub is_overloaded: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,6 +64,7 @@ pub struct Cluster {
     /// Has a further reference for each request that a node is handling.
     pub running_requests: Arc<()>,
     pub max_shard_count: AtomicU64,
+    pub max_delayed_submission_count: AtomicU64,
     started_at: Instant,
     founding_permit: Arc<MemoryPermit>,
     machines: Mutex<BTreeMap<NodeIndex, Machine>>,
@@ -93,10 +95,13 @@ fn draw_scale_options(seed: u64) -> ScaleOptions {
         *threshold = random.choose_value([low_value, *threshold, *threshold]);
     }
     scale.min_partitioned_step_count = random.choose_value([2, scale.min_partitioned_step_count]);
+    scale.min_delegated_key_count = scale.min_partitioned_step_count / 2;
     // It is below many round trips, so healthy nodes count as unresponsive.
     let short_timeout = Duration::from_millis(8);
     scale.probe_timeout =
         random.choose_value([short_timeout, scale.probe_timeout / 4, scale.probe_timeout]);
+    scale.workers_per_gatherer = random.choose_value([3, scale.workers_per_gatherer]);
+    scale.min_starvation_check_node_count = scale.workers_per_gatherer;
     scale
 }
 
@@ -138,6 +143,7 @@ impl Settings {
             }),
             repair_grace_period: Duration::from_secs(random.choose_value([1, 5, 60])),
             ignores_syncs: options.ignores_syncs,
+            is_overloaded: options.is_overloaded,
             storage_policy: options.uses_stripes.then(|| draw_policy(founder_count, random)),
         }
     }
@@ -155,6 +161,7 @@ impl Cluster {
             settings,
             running_requests: Arc::default(),
             max_shard_count: AtomicU64::new(0),
+            max_delayed_submission_count: AtomicU64::new(0),
             started_at: Instant::now(),
             founding_permit: Arc::default(),
             machines: Mutex::default(),
@@ -259,6 +266,12 @@ impl Cluster {
             ..settings.scale
         };
         let elapsed_ms = self.started_at.elapsed().as_millis() as u64;
+        if settings.is_overloaded {
+            let scale = &mut control.tuning.scale;
+            // New jobs then wait from 1 KiB or 32 KiB.
+            scale.admission_memory_divisor = random.choose_value([1 << 24, 1 << 19]);
+            scale.window_step_count = random.choose_value([1, 2, 8]);
+        }
         let mut options = NodeOptions {
             memory_cache_bytes: settings.memory_cache_bytes,
             disk_cache_bytes: settings.disk_cache_bytes,

@@ -205,7 +205,7 @@ impl Engine for FakeEngine {
         };
         if let (Some(charges), Ok(completion)) = (&self.charges, &result) {
             let key = compute_claim_key(request, completion);
-            // The formula of `docs/cli.md`, for a procedure that reports no bytes.
+            // The formula of `docs/billing.md`, for a procedure that reports no bytes.
             charges.lock().push(Charge { key, price: 1 + fuel / 1_000_000 });
         }
         let Application { args, salt, .. } = request.application;

@@ -35,4 +35,6 @@ pub struct Options {
     pub ignores_syncs: bool,
     /// Stripes nearly all blobs, with a code and a policy that the seed chooses.
     pub uses_stripes: bool,
+    /// Gives tenants weights and jobs priorities, and nodes memory for only one job and a few steps.
+    pub is_overloaded: bool,
 }

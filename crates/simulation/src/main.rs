@@ -41,8 +41,11 @@ struct Arguments {
     /// Stripes nearly all blobs, with a small code, and converts them in some runs
     #[arg(long)]
     stripes: bool,
+    /// Delays submissions, assigns steps in windows, and draws weights and priorities
+    #[arg(long)]
+    overload: bool,
     /// Checks what the engine executes, keeps and moves, and when, instead of the promises
-    #[arg(long, conflicts_with_all = ["nodes", "scenario", "ignore_syncs", "stripes"])]
+    #[arg(long, conflicts_with_all = ["nodes", "scenario", "ignore_syncs", "stripes", "overload"])]
     scheduling: bool,
 }
 
@@ -89,6 +92,7 @@ fn main() -> ExitCode {
         scenario: arguments.scenario,
         ignores_syncs: arguments.ignore_syncs,
         uses_stripes: arguments.stripes,
+        is_overloaded: arguments.overload,
     };
     let (mut totals, mut failure_count) = (Report::default(), 0);
     let seed_timeout = Duration::from_secs(arguments.seed_timeout);

@@ -35,6 +35,8 @@ pub struct Report {
     /// This and `timeout_count` cover only the processes that run at the end.
     pub relocation_count: usize,
     pub timeout_count: usize,
+    /// The most that the running processes have counted together.
+    pub delayed_submission_count: usize,
     /// The most shards that the running nodes have had at once.
     pub max_shard_count: usize,
 }
@@ -75,10 +77,17 @@ pub fn run_seed(seed: u64, options: &Options) -> Report {
             cluster.network.get_packet_count(),
             cluster.network.get_trace_digest(),
             cluster.max_shard_count.load(Relaxed) as usize,
+            cluster.max_delayed_submission_count.load(Relaxed) as usize,
         )
     };
-    let (loads, virtual_time, packet_count, trace_digest, max_shard_count) =
-        catch_unwind(AssertUnwindSafe(|| runtime.block_on(run))).unwrap_or_default();
+    let (
+        loads,
+        virtual_time,
+        packet_count,
+        trace_digest,
+        max_shard_count,
+        delayed_submission_count,
+    ) = catch_unwind(AssertUnwindSafe(|| runtime.block_on(run))).unwrap_or_default();
     drop(runtime);
     let panics = PANICS.take().unwrap_or_default().into_iter();
     let panics = panics.map(|description| Violation { promise: Promise::Invariant, description });
@@ -89,6 +98,7 @@ pub fn run_seed(seed: u64, options: &Options) -> Report {
         packet_count,
         trace_digest,
         max_shard_count,
+        delayed_submission_count,
         reported_job_count: checker.list_jobs().iter().filter(|job| job.is_reported).count(),
         incremental_job_count: checker.list_jobs().iter().filter(|job| job.has_base).count(),
         returned_result_count: checker.list_returned_results().len(),

@@ -2,7 +2,7 @@
 
 use crate::audit::Audit;
 use crate::checker::Promise;
-use crate::client::{Client, Load, QUOTA_TENANT, QuotaLedger};
+use crate::client::{Client, Load, QUOTA_TENANT, UploadHistory};
 use crate::cluster::{Cluster, wait_until};
 use crate::dataset::generate_dataset;
 use crate::faults::{FaultInjector, MIN_VOTER_COUNT, RECOVERY_TIMEOUT, is_ready_voter};
@@ -75,6 +75,10 @@ pub enum Scenario {
     PublicationOutage,
     /// A deletion that kept its objects is repeated after their next upload
     RepeatedDeletion,
+    /// Refs are set while their objects are removed and nodes stop
+    Refs,
+    /// A recipient submits a shared graph while its owner removes it and nodes stop
+    Shares,
     /// All disks are copied, together or in turn, and the cluster is restored from most copies
     Restore,
     /// Uploads fill every disk, and only deletion frees space
@@ -101,7 +105,9 @@ impl Scenario {
             Self::TwoOutages => Some(33),
             Self::SuccessiveFailures => Some(72),
             Self::LiteralInputs | Self::RepeatedDeletion => Some(7),
-            Self::InheritedDirectory | Self::PublicationOutage => Some(5),
+            Self::InheritedDirectory | Self::PublicationOutage | Self::Refs | Self::Shares => {
+                Some(5)
+            }
             Self::InterruptedRemoval | Self::WritesAfterDrain => Some(8),
             Self::RepairBesideFullDisk => Some(5),
             Self::FailuresAfterRepair | Self::WaitAfterReplacement => Some(7),
@@ -128,10 +134,10 @@ pub async fn run_scenario(cluster: Arc<Cluster>, mut random: Random) {
         let client = Client::new(cluster.clone(), random.draw_seed(), CLIENT_RETRY_TIMEOUT);
         clients.spawn(client.run_load(load.clone()));
     }
-    let quota_ledger = Arc::new(Mutex::new(QuotaLedger::default()));
+    let upload_history = Arc::new(Mutex::new(UploadHistory::default()));
     for _ in (0..CLIENT_COUNT).filter(|_| load.storage_share > 0.0) {
         let client = Client::new(cluster.clone(), random.draw_seed(), CLIENT_RETRY_TIMEOUT);
-        clients.spawn(client.run_quota_load(quota_ledger.clone(), load.max_interval_ms));
+        clients.spawn(client.run_quota_load(upload_history.clone(), load.max_interval_ms));
     }
     if let Some(policy) = cluster.settings.storage_policy.filter(|policy| policy.converts_existing)
     {
@@ -161,8 +167,8 @@ pub async fn run_scenario(cluster: Arc<Cluster>, mut random: Random) {
     }
     let loss = injector.lose_minority().await;
     let workload = Workload::generate(random.draw_seed(), load.max_step_count, &[], &mut random);
-    let quota_ledger = std::mem::take(&mut *quota_ledger.lock());
-    let mut audit = Audit { cluster, quota_ledger, injector, loss, client: auditor, random };
+    let upload_history = std::mem::take(&mut *upload_history.lock());
+    let mut audit = Audit { cluster, upload_history, injector, loss, client: auditor, random };
     if let Err((promise, description)) = audit.check_survivors(workload).await {
         audit.cluster.checker.report_violation(promise, description);
     }
@@ -193,6 +199,12 @@ async fn form_cluster(cluster: &Cluster, operator: &mut Client) -> Result<(), St
     }
     for TenantId(id) in TENANTS[1..].iter().chain([&QUOTA_TENANT]) {
         operator.propose(Command::CreateTenant { name: format!("tenant-{id}") }).await?;
+    }
+    for (tenant, weight) in
+        TENANTS.into_iter().zip([2, 20]).filter(|_| cluster.settings.is_overloaded)
+    {
+        let weight = weight.try_into().expect("it is positive");
+        operator.propose(Command::SetWeight { tenant, weight }).await?;
     }
     Ok(wait_for_nodes(has_all_tenants).await?)
 }
@@ -230,6 +242,9 @@ async fn monitor_nodes(cluster: Arc<Cluster>) {
         let mut nodes = cluster.list_running_nodes();
         let shard_count = nodes.iter().map(|node| node.store().get_usage().shard_count).sum();
         cluster.max_shard_count.fetch_max(shard_count, Relaxed);
+        let loads = nodes.iter().map(|node| node.worker.get_worker_load());
+        let delayed_count = loads.map(|load| load.delayed_submission_count).sum();
+        cluster.max_delayed_submission_count.fetch_max(delayed_count, Relaxed);
         nodes.retain(|node| node.control().is_ready());
         if let Some(node) = nodes.iter().find(|node| !has_all_tenants(node)) {
             let description =

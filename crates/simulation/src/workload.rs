@@ -242,7 +242,10 @@ impl Workload {
             let added = builder.add_step(graph.get_operation(step), graph.get_edges(step), limits);
             assert_eq!(added.ok(), Some(step));
         }
-        graph.labels().iter().for_each(|label| builder.add_label(label.clone()));
+        graph
+            .labels()
+            .iter()
+            .for_each(|label| builder.add_label(label.with_name(label.name.into())));
         builder.finish().0
     }
 
@@ -304,5 +307,5 @@ impl Workload {
 }
 
 pub fn list_outputs(graph: &Graph) -> Vec<StepIndex> {
-    graph.labels().iter().filter(|label| label.is_output).map(|label| label.step).collect()
+    graph.labels().iterate_outputs().map(|label| label.step).collect()
 }

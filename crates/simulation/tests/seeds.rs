@@ -38,11 +38,45 @@ fn promises_hold_under_random_faults() {
     assert!(sum(|report| report.timeout_count) > 10);
 }
 
+/// An expected failure that is not strict, because any change of timing can make a seed miss its bug.
+/// Every other promise must hold.
+fn allow_violation(seed: u64, promise: Promise) {
+    let violations = collect_reports(seed..seed + 1, &Options::default()).remove(0).violations;
+    assert!(violations.iter().all(|violation| violation.promise == promise), "{violations:#?}");
+    let outcome = if violations.is_empty() { "xpass" } else { "xfail" };
+    println!("{outcome}: seed {seed}: {violations:?}");
+}
+
+/// See `journal/open-bugs/damage-is-not-a-third-failure.md`.
+#[test]
+fn damaged_file_as_third_failure_may_violate_one_promise() {
+    allow_violation(72003345, Promise::Billing);
+    allow_violation(72017253, Promise::Completion);
+}
+
+/// See `journal/open-bugs/job-hangs-after-a-loss.md`.
+#[test]
+fn lost_minority_may_hang_a_job_or_waive_a_step() {
+    for seed in [72029545, 72031130, 72035896, 72038096] {
+        allow_violation(seed, Promise::Completion);
+    }
+    allow_violation(72035549, Promise::Billing);
+}
+
 #[test]
 fn promises_hold_with_stripes() {
     let reports = collect_reports(0..60, &Options { uses_stripes: true, ..Options::default() });
     assert_no_violation(&reports);
     assert!(reports.iter().filter(|report| report.max_shard_count >= 20).count() >= 30);
+}
+
+#[test]
+fn promises_hold_under_overload() {
+    let reports = collect_reports(0..40, &Options { is_overloaded: true, ..Options::default() });
+    assert_no_violation(&reports);
+    let seed_count = reports.iter().filter(|report| report.delayed_submission_count > 0).count();
+    println!("{seed_count} seeds delay a submission");
+    assert!(seed_count >= 20);
 }
 
 #[test]

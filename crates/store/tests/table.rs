@@ -36,6 +36,14 @@ fn read_all(table: &Table, page_size: usize) -> Result<Model> {
     while let Some(start) = next {
         let page = table.scan(start, page_size)?;
         next = page.get(page_size - 1).and_then(|(key, _)| key.get_successor());
+        if let [_, inner @ .., _] = &page[..]
+            && let (Some((first_key, _)), Some((last_key, _))) = (inner.first(), inner.last())
+        {
+            let mut visited = Vec::new();
+            let add_entry = |key, value: &[u8]| visited.push((key, value.to_vec().into()));
+            table.visit_range(*first_key..=*last_key, usize::MAX, add_entry)?;
+            assert_eq!(visited, inner);
+        }
         entries.extend(page);
     }
     Ok(entries)

@@ -62,6 +62,9 @@ struct State {
     fallback_relays: Map<NodeIndex, NodeIndex>,
     /// For each target of this relay, the origins to notify if it becomes unreachable.
     relayed_origins: Map<NodeIndex, BTreeSet<NodeIndex>>,
+    /// The channel of each origin's latest call through this relay. A reply on it also carries the TCP
+    /// acknowledgement, which would otherwise be a packet.
+    return_channels: Map<NodeIndex, Arc<dyn Channel>>,
     /// Relayed requests being handled. A repetition only redirects the reply.
     relayed_requests: Map<(NodeIndex, CallId), Option<Caller>>,
     /// What this relay forwards at the end of a burst's window, by target.
@@ -73,6 +76,7 @@ struct State {
 
 struct PendingCall {
     to: NodeIndex,
+    is_urgent: bool,
     completion: oneshot::Sender<CallResult>,
     relayed: Option<RelayedRequest>,
     fallback_relay: Option<NodeIndex>,
@@ -150,9 +154,25 @@ impl Core {
     }
 
     pub fn set_down_nodes(&self, nodes: Set<NodeIndex>) {
-        let State { grid, liveness, .. } = &mut *self.state.lock();
+        let mut state = self.state.lock();
+        let State { grid, liveness, .. } = &mut *state;
         grid.down_nodes.difference(&nodes).for_each(|node| liveness.restart_probes(*node));
+        let new_nodes = BTreeSet::from_iter(nodes.difference(&grid.down_nodes).copied());
         grid.down_nodes = nodes;
+        let timeouts = Timeouts::for_cluster(grid.get_node_count());
+        for node in &new_nodes {
+            state.liveness.record_down_verdict(*node, timeouts);
+            self.wake_monitor(&mut state);
+        }
+        drop(state);
+        // The log notices a paused node seconds before the silence timeout of a large cluster.
+        for node in new_nodes.into_iter().filter(|node| *node != self.local_index) {
+            self.abandon_down_node(node);
+        }
+    }
+
+    pub fn set_slow_nodes(&self, nodes: Set<NodeIndex>) {
+        self.state.lock().grid.slow_nodes = nodes;
     }
 
     pub fn is_reachable(&self, node: NodeIndex) -> bool {
@@ -242,7 +262,7 @@ impl Core {
                 Err(error) => Err(error),
             }
         };
-        if !matches!(result, Ok((ReplyStatus::Ok, _))) {
+        if !matches!(result, Ok((ReplyStatus::Ok | ReplyStatus::Raw, _))) {
             tokio::time::sleep(LOCAL_FAILURE_DELAY).await;
         }
         result
@@ -275,7 +295,16 @@ impl Core {
             tick_count: 0,
             is_repeated: false,
         });
-        state.calls.insert(call_id, PendingCall { to, completion, relayed, fallback_relay });
+        state.calls.insert(
+            call_id,
+            PendingCall {
+                to,
+                is_urgent: lane == Lane::Urgent,
+                completion,
+                relayed,
+                fallback_relay,
+            },
+        );
         self.wake_monitor(&mut state);
         drop(state);
         let relay = relay.or(fallback_relay);
@@ -290,7 +319,6 @@ impl Core {
     pub fn multicast(self: &Arc<Self>, to: &[NodeIndex], lane: Lane, method: u16, body: Bytes) {
         let message = Message::Request { method, call_id: None };
         let mut relayed_targets = BTreeMap::<NodeIndex, NodeList>::new();
-        let shares_connections = lane == Lane::Urgent && !self.state.lock().hubs.is_empty();
         for &node in to {
             if node == self.local_index {
                 drop(self.invoke_locally(lane, method, body.clone()));
@@ -302,7 +330,8 @@ impl Core {
                 relayed_targets.entry(relay).or_default().push(node);
             } else {
                 let packet = Packet { header: Header::Direct(message), body: body.clone() };
-                let accepted = shares_connections.then(|| self.network.find_accepted_channel(node));
+                let shares_connection = lane == Lane::Urgent && self.prefers_accepted_channel(node);
+                let accepted = shares_connection.then(|| self.network.find_accepted_channel(node));
                 let _ = match accepted.flatten() {
                     Some(channel) => self.send_on_channel(&*channel, packet),
                     None => self.send_packet(node, lane, packet),
@@ -313,6 +342,17 @@ impl Core {
             let header = Header::Forward { targets, message };
             let _ = self.send_packet(relay, lane, Packet { header, body: body.clone() });
         }
+    }
+
+    /// Both directions use one connection, so that messages carry each other's TCP acknowledgements.
+    /// It is the one that a node keeps open to a hub, or else that of the higher index.
+    fn prefers_accepted_channel(&self, peer: NodeIndex) -> bool {
+        let state = self.state.lock();
+        let [is_local_hub, is_peer_hub] = [self.local_index, peer].map(|n| state.hubs.contains(&n));
+        let has_hubs = !state.hubs.is_empty();
+        drop(state);
+        let is_own_preferred = || self.local_index > peer && self.network.has_urgent_channel(peer);
+        is_local_hub || has_hubs && !is_peer_hub && !is_own_preferred()
     }
 
     /// Handles a packet that arrived from `from`. Responses return on `channel`.
@@ -330,6 +370,11 @@ impl Core {
             Header::Forward { targets, message } => {
                 if matches!(message, Message::Reply { .. }) && !channel.is_detour() {
                     self.record_round_trip(from);
+                }
+                if matches!(message, Message::Request { call_id: Some(_), .. })
+                    && !channel.is_detour()
+                {
+                    self.state.lock().return_channels.insert(from, channel.clone());
                 }
                 return self.forward_message(from, &targets, message, &packet.body);
             }

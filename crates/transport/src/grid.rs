@@ -20,6 +20,7 @@ pub(crate) struct Grid {
     members: Set<NodeIndex>,
     /// No relayed message goes through or to them.
     pub down_nodes: Set<NodeIndex>,
+    pub slow_nodes: Set<NodeIndex>,
     max_index: NodeIndex,
     bypass_deadlines: Map<NodeIndex, Instant>,
 }
@@ -100,6 +101,7 @@ impl Grid {
         if corners.contains(&target) {
             return None;
         }
-        corners.into_iter().find(|relay| self.members.contains(relay) && is_reachable(*relay))
+        let is_usable = |relay: &NodeIndex| self.members.contains(relay) && is_reachable(*relay);
+        corners.into_iter().filter(is_usable).min_by_key(|relay| self.slow_nodes.contains(relay))
     }
 }

@@ -18,10 +18,22 @@ pub(crate) struct Handlers(RwLock<Map<u16, Handler>>);
 pub(crate) fn encode_message(message: &impl serde::Serialize, lane: Lane) -> Result<Bytes, String> {
     let body =
         if lane == Lane::Bulk { wire::encode_presized(message) } else { wire::encode(message) };
+    check_size(body.into())
+}
+
+fn check_size(body: Bytes) -> Result<Bytes, String> {
     if body.len() > MAX_MESSAGE_BYTES {
         return Err(format!("size is {} bytes, limit is {MAX_MESSAGE_BYTES}", body.len()));
     }
-    Ok(body.into())
+    Ok(body)
+}
+
+fn encode_reply<R: Rpc>(reply: R::Reply) -> EncodedReply {
+    let result = match R::into_raw_reply(reply) {
+        Ok(bytes) => check_size(bytes).map(|body| (ReplyStatus::Raw, body)),
+        Err(reply) => encode_message(&reply, R::LANE).map(|body| (ReplyStatus::Ok, body)),
+    };
+    result.unwrap_or_else(|reason| (ReplyStatus::InvalidMessage, reason.into()))
 }
 
 impl Handlers {
@@ -29,12 +41,8 @@ impl Handlers {
         &self,
         handler: impl Fn(NodeIndex, R) -> F + Send + Sync + 'static,
     ) {
-        let encode_reply = |reply: R::Reply| match encode_message(&reply, R::LANE) {
-            Ok(body) => (ReplyStatus::Ok, body),
-            Err(reason) => (ReplyStatus::InvalidMessage, reason.into()),
-        };
         let erased: Handler = Arc::new(move |from, body| match wire::decode_shared(&body) {
-            Ok(request) => handler(from, request).map(encode_reply).boxed(),
+            Ok(request) => handler(from, request).map(encode_reply::<R>).boxed(),
             Err(error) => {
                 tracing::warn!(from, method = R::METHOD, %error, "request does not decode");
                 ready((ReplyStatus::InvalidMessage, error.to_string().into())).boxed()

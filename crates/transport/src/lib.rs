@@ -4,6 +4,7 @@
 //! that is either [`tls`] over TCP or [`simulated`].
 
 mod cluster_id;
+mod coalescing;
 mod core;
 mod grid;
 mod handlers;
@@ -17,6 +18,7 @@ mod traffic;
 mod transport;
 pub mod watch;
 
+pub use coalescing::coalesce_sends;
 pub use rpc::{CallError, Lane, MAX_MESSAGE_BYTES, Rpc};
 pub use tasks::Tasks;
 pub use traffic::{MethodCounts, TrafficCounts};

@@ -10,6 +10,8 @@ use std::time::Duration;
 
 pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(100);
 const BLOCKED_PROBE_TICK_COUNT: u32 = 20;
+/// The silence of a node that the log has just marked down. Callers with an earlier view still choose it.
+const NEWLY_DOWN_SILENCE_TICK_COUNT: u32 = 3;
 
 /// Durations in ticks.
 #[derive(Clone, Copy, Debug)]
@@ -78,11 +80,13 @@ pub(crate) struct Liveness {
     peers: BTreeMap<NodeIndex, Peer>,
     /// The peers that may answer pings but exchange no data, with the ticks until their next probe.
     blocked_peers: BTreeMap<NodeIndex, u32>,
+    /// The nodes that the log has marked down, with the ticks for which that shortens their silence.
+    newly_down_nodes: BTreeMap<NodeIndex, u32>,
 }
 
 impl Liveness {
     pub fn is_idle(&self) -> bool {
-        self.peers.is_empty() && self.blocked_peers.is_empty()
+        self.peers.is_empty() && self.blocked_peers.is_empty() && self.newly_down_nodes.is_empty()
     }
 
     pub fn get_reachability(&self, node: NodeIndex) -> Reachability {
@@ -154,6 +158,13 @@ impl Liveness {
         was_reachable
     }
 
+    /// For one silence timeout, `node` is pinged at every tick at which it owes a round trip.
+    pub fn record_down_verdict(&mut self, node: NodeIndex, timeouts: Timeouts) {
+        self.newly_down_nodes.insert(node, timeouts.silence);
+        // It may not have been pinged yet.
+        self.peers.entry(node).and_modify(|peer| peer.silent_tick_count = 0);
+    }
+
     /// If `node` is unreachable, its probes start again at the shortest interval.
     pub fn restart_probes(&mut self, node: NodeIndex) {
         if let Some(peer) = self.peers.get_mut(&node) {
@@ -163,7 +174,19 @@ impl Liveness {
 
     pub fn handle_tick(&mut self, timeouts: Timeouts, down_nodes: &Set<NodeIndex>) -> TickEffects {
         let mut effects = TickEffects::default();
+        self.newly_down_nodes.retain(|node, tick_count| {
+            *tick_count -= 1;
+            *tick_count > 0 && down_nodes.contains(node)
+        });
         for (&node, peer) in &mut self.peers {
+            let timeouts = match self.newly_down_nodes.contains_key(&node) {
+                true => Timeouts {
+                    ping_interval: 1,
+                    silence: NEWLY_DOWN_SILENCE_TICK_COUNT,
+                    ..timeouts
+                },
+                false => timeouts,
+            };
             peer.silent_tick_count = peer.silent_tick_count.saturating_add(1);
             if peer.reachability != Reachability::Silent
                 && peer.silent_tick_count > timeouts.silence

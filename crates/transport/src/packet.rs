@@ -69,6 +69,8 @@ pub(crate) enum ReplyStatus {
     UnknownMethod,
     /// The body is the reason, in UTF-8.
     InvalidMessage,
+    /// The body is from [`crate::Rpc::into_raw_reply`].
+    Raw,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -117,6 +119,10 @@ pub(crate) trait Network: Send + Sync {
     /// The latest urgent connection that `from` opened to this node, if it is still open.
     fn find_accepted_channel(&self, _from: NodeIndex) -> Option<Arc<dyn Channel>> {
         None
+    }
+    /// Whether this node has an urgent connection of its own to `to`.
+    fn has_urgent_channel(&self, _to: NodeIndex) -> bool {
+        false
     }
     /// `None` once the local process has ended.
     fn find_cluster_id(&self) -> Option<ClusterId>;

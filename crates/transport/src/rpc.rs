@@ -1,5 +1,6 @@
 //! The types that define a remote procedure.
 
+use bytes::Bytes;
 use hashfold_model::NodeIndex;
 use serde::{Serialize, de::DeserializeOwned};
 use std::time::Duration;
@@ -26,6 +27,17 @@ pub trait Rpc: Serialize + DeserializeOwned + Send + 'static {
     /// The lane of the request and of its reply.
     const LANE: Lane;
     type Reply: Serialize + DeserializeOwned + Send + 'static;
+
+    /// The bytes of a reply that has no other content. They are sent without encoding, so neither side
+    /// copies them. Any other reply is returned as the error.
+    fn into_raw_reply(reply: Self::Reply) -> Result<Bytes, Self::Reply> {
+        Err(reply)
+    }
+
+    /// The inverse of [`Self::into_raw_reply`].
+    fn from_raw_reply(_bytes: Bytes) -> Option<Self::Reply> {
+        None
+    }
 }
 
 /// A call returned no reply. The handler may have run, or may still run.

@@ -4,6 +4,7 @@
 //! the listener and failure detection run on a dedicated thread.
 
 mod addresses;
+mod buffered_socket;
 mod connection;
 mod credentials;
 mod framing;
@@ -187,6 +188,11 @@ impl Network for TlsNetwork {
         Some(self.0.peers.read().get(&from)?.accepted_connection.clone()?)
     }
 
+    fn has_urgent_channel(&self, to: NodeIndex) -> bool {
+        let peers = self.0.peers.read();
+        peers.get(&to).is_some_and(|peer| peer.connections[Lane::Urgent as usize].is_some())
+    }
+
     fn find_cluster_id(&self) -> Option<ClusterId> {
         Some(self.0.handshaker.cluster_id.clone())
     }
@@ -357,7 +363,7 @@ impl TlsNetwork {
         lane: Lane,
     ) -> io::Result<std::convert::Infallible> {
         let (descriptor, retirement) = (socket.as_raw_fd(), self.0.retirement.notified());
-        let handshake = self.0.handshaker.accept(TcpStream::from_std(socket)?, lane);
+        let handshake = self.0.handshaker.accept(TcpStream::from_std(socket)?);
         let (stream, hello) = timeout(HANDSHAKE_TIMEOUT, handshake).await??;
         let connection = self.create_connection(hello.index, lane, Side::Server);
         connection.retained_packets.lock().socket = Some(descriptor);

@@ -109,6 +109,8 @@ impl Transport {
             (ReplyStatus::Ok, body) => {
                 wire::decode_shared(&body).map_err(|error| create_error(error.to_string()))
             }
+            (ReplyStatus::Raw, body) => R::from_raw_reply(body)
+                .ok_or_else(|| create_error("the method has no raw reply".into())),
             (ReplyStatus::UnknownMethod, _) => {
                 Err(CallError::UnknownMethod { node: to, method: R::METHOD })
             }
@@ -212,9 +214,14 @@ impl Transport {
     }
 
     /// The nodes that the control log marks down. They relay nothing, and a large cluster probes
-    /// them rarely. Calls to them are still attempted.
+    /// them rarely. Pending calls to a newly marked node fail, but later ones are still attempted.
     pub fn set_down_nodes(&self, nodes: impl IntoIterator<Item = NodeIndex>) {
         self.core.set_down_nodes(nodes.into_iter().collect());
+    }
+
+    /// These nodes relay a message only if the other relay for it is unusable or slow too.
+    pub fn set_slow_nodes(&self, nodes: impl IntoIterator<Item = NodeIndex>) {
+        self.core.set_slow_nodes(nodes.into_iter().collect());
     }
 
     pub fn set_scale_options(&self, scale: ScaleOptions) {

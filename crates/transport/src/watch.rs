@@ -3,20 +3,21 @@
 //! Tokio wakes a channel's receivers in a random order that only an unstable feature can seed.
 //! This channel wakes them in the order in which they began to wait, so that simulations repeat.
 
-use parking_lot::{RwLock, RwLockReadGuard};
+use parking_lot::{RecursiveRwLock, RecursiveRwLockReadGuard};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::SeqCst};
 use tokio::sync::Notify;
 
-/// Holds a read lock, which blocks senders.
-pub type Ref<'a, T> = RwLockReadGuard<'a, T>;
+/// Holds a read lock, which blocks senders. Its thread may borrow the value again.
+pub type Ref<'a, T> = RecursiveRwLockReadGuard<'a, T>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("every sender was dropped")]
 pub struct RecvError;
 
 struct Shared<T> {
-    value: RwLock<T>,
+    /// A fair lock would deadlock a nested borrow as soon as a sender waits for the outer one.
+    value: RecursiveRwLock<T>,
     /// Changes only under the write lock.
     version: AtomicU64,
     sender_count: AtomicUsize,
@@ -40,7 +41,7 @@ impl<T> Sender<T> {
     pub fn new(value: T) -> Self {
         let (version, sender_count) = (AtomicU64::new(0), AtomicUsize::new(1));
         Self(Arc::new(Shared {
-            value: RwLock::new(value),
+            value: RecursiveRwLock::new(value),
             version,
             sender_count,
             change: Notify::new(),
@@ -180,6 +181,21 @@ mod tests {
         assert_eq!(receiver.changed().await, Err(RecvError));
         assert!(receiver.wait_for(|value| *value == 1).await.is_ok());
         assert!(receiver.wait_for(|value| *value == 2).await.is_err());
+    }
+
+    #[test]
+    #[allow(clippy::disallowed_methods)]
+    fn waiting_sender_does_not_block_a_nested_borrow() {
+        let (sender, receiver) = channel(0);
+        let outer_value = receiver.borrow();
+        let thread = std::thread::spawn(move || sender.send_replace(1));
+        // The lock does not show when the sender begins to wait.
+        for _ in 0..100 {
+            std::thread::sleep(std::time::Duration::from_millis(1));
+            assert_eq!(receiver.shared.value.try_read().as_deref(), Some(&0));
+        }
+        drop(outer_value);
+        assert_eq!((thread.join().unwrap(), *receiver.borrow()), (0, 1));
     }
 
     #[tokio::test]

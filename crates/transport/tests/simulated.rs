@@ -337,6 +337,37 @@ async fn idle_grid_connects_each_node_to_its_row_and_column() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn pending_calls_to_and_through_a_paused_node_end_when_it_is_marked_down() {
+    let Cluster { tasks, nodes, .. } = start_cluster(1, 100);
+    tasks[17].pause();
+    let mark_down = async {
+        sleep(Duration::from_millis(300)).await;
+        [12, 55].into_iter().for_each(|origin| nodes[origin].set_down_nodes([17]));
+    };
+    let call = |origin: usize, target| nodes[origin].call(target, create_echo(0), TIMEOUT);
+    let calls = async { tokio::join!(call(12, 17), call(55, 17), call(12, 87), mark_down) };
+    let results = tokio::time::timeout(Duration::from_millis(400), calls).await.unwrap();
+    assert_eq!([results.0.is_ok(), results.1.is_ok(), results.2.is_ok()], [false, false, true]);
+    assert_unreachable_within(&nodes[55], 17, 600).await;
+
+    // A node that answers stays reachable.
+    nodes[55].set_down_nodes([17, 18]);
+    nodes[55].call(18, create_echo(0), TIMEOUT).await.unwrap();
+    sleep(Duration::from_secs(1)).await;
+    assert!(nodes[55].is_reachable(18));
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_node_relays_only_if_the_other_relay_is_slow_too() {
+    let Cluster { network, nodes, .. } = start_cluster(1, 100);
+    for (slow_nodes, is_relay_expected) in [(&[17][..], false), (&[17, 82], true)] {
+        nodes[12].set_slow_nodes(slow_nodes.iter().copied());
+        nodes[12].call(87, create_echo(0), TIMEOUT).await.unwrap();
+        assert_eq!(network.list_peers(12).contains(&17), is_relay_expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn node_that_is_marked_down_relays_nothing_and_is_rarely_probed() {
     let Cluster { network, tasks, nodes } = start_cluster(1, 100);
     tasks[17].pause();

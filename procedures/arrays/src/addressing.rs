@@ -3,9 +3,9 @@
 //! The *tail* of an array's axes starts at the first one that varies along the row. Rows that differ
 //! only in the other axes read the same *runs* of the tail, so those are cached.
 
+use crate::host::read_input;
 use crate::program::{Array, Axis};
 use anyhow::Result;
-use std::fs;
 use std::ops::Range;
 
 const CACHED_PATTERN_COUNT: usize = 61;
@@ -58,7 +58,7 @@ impl<'a> AxisIndexer<'a> {
         for length in &axis.chunk_lengths {
             boundaries.push(boundaries[boundaries.len() - 1] + length);
         }
-        let table = axis.table.map(|input| fs::read(format!("/in/{input}"))).transpose()?;
+        let table = axis.table.map(read_input).transpose()?;
         let decode_table = |bytes: Vec<u8>| {
             bytes.as_chunks().0.iter().map(|word| u32::from_le_bytes(*word)).collect()
         };

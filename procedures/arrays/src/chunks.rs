@@ -1,11 +1,10 @@
 //! Loads and decodes the chunks of an array when rows first need them.
 
 use crate::codecs::decode_chunk;
+use crate::host::read_input_range;
 use crate::program::{Array, Axis, Chunk};
 use anyhow::{Context, Result, ensure};
 use std::collections::VecDeque;
-use std::fs::File;
-use std::io::{Read, Seek, SeekFrom};
 use std::ops::Range;
 use std::rc::Rc;
 
@@ -142,9 +141,7 @@ fn load_window(
 }
 
 fn read_bytes(chunk: Chunk, offset: usize, bytes: &mut [u8]) -> Result<()> {
-    let mut file = File::open(format!("/in/{}", chunk.input))?;
-    file.seek(SeekFrom::Start(chunk.offset + offset as u64))?;
-    Ok(file.read_exact(bytes)?)
+    read_input_range(chunk.input, chunk.offset + offset as u64, bytes)
 }
 
 fn convert_byte_order(array: &Array, bytes: &mut [u8]) {

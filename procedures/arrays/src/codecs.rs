@@ -1,8 +1,8 @@
-//! Decoders for the filters of HDF5 and the codecs of Zarr. Every stored checksum is verified.
+//! Decoders for the codecs of HDF5, Zarr and TIFF. Every stored checksum is verified.
 
+use crate::filters::{Conversion, Differences, unpack_bits};
 use anyhow::{Context, Result, anyhow, ensure};
 use serde::Deserialize;
-use std::io::Read;
 
 #[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -17,6 +17,19 @@ pub enum Codec {
     Shuffle(usize),
     Fletcher32,
     Crc32c,
+    /// TIFF's variant.
+    Lzw,
+    /// The chunk may end early, like the last strip of a TIFF image.
+    Truncation,
+    Conversion(Conversion),
+    Differences(Differences),
+    BytePlanes(Differences),
+    Packbits,
+    /// A GRIB2 message, of which the chunk is the field with this index.
+    #[cfg(feature = "extended")]
+    Grib(usize),
+    #[cfg(feature = "extended")]
+    Parquet(crate::archives::ParquetColumn),
 }
 
 const ZLIB_WINDOW_BITS: i32 = 15;
@@ -32,7 +45,10 @@ pub fn decode_chunk(
     for (index, codec) in codecs.iter().enumerate().rev() {
         if skipped_codecs >> index & 1 == 0 {
             // Earlier codecs may have added checksums, or expanded incompressible data.
-            let max_size = final_size + (final_size / 64 + 1024) * index;
+            let max_size = codecs[..index].iter().fold(final_size, |size, codec| match codec {
+                Codec::Conversion(item) => size / item.decoded.get_size() * item.stored.get_size(),
+                _ => size + size / 64 + 1024,
+            });
             bytes =
                 codec.decode_bytes(bytes, max_size).with_context(|| format!("{codec:?} failed"))?;
         }
@@ -41,7 +57,7 @@ pub fn decode_chunk(
 }
 
 impl Codec {
-    fn decode_bytes(self, encoded: Vec<u8>, max_size: usize) -> Result<Vec<u8>> {
+    fn decode_bytes(self, mut encoded: Vec<u8>, max_size: usize) -> Result<Vec<u8>> {
         let decompress = match self {
             Self::Fletcher32 => return strip_checksum(encoded, compute_fletcher32),
             Self::Crc32c => return strip_checksum(encoded, crc32c::crc32c),
@@ -50,7 +66,23 @@ impl Codec {
                 unshuffle_bytes(&encoded, element_size, &mut decoded);
                 return Ok(decoded);
             }
+            Self::Truncation => {
+                encoded.resize(max_size.max(encoded.len()), 0);
+                return Ok(encoded);
+            }
+            Self::Conversion(conversion) => return conversion.decode_bytes(&encoded),
+            Self::Differences(differences) => {
+                differences.decode_bytes(&mut encoded);
+                return Ok(encoded);
+            }
+            Self::BytePlanes(differences) => return differences.decode_byte_planes(encoded),
+            Self::Packbits => return Ok(unpack_bits(&encoded)),
+            #[cfg(feature = "extended")]
+            Self::Grib(index) => return crate::archives::decode_grib_field(encoded, index),
+            #[cfg(feature = "extended")]
+            Self::Parquet(column) => return column.decode_bytes(encoded, max_size),
             Self::Zlib => decompress_zlib,
+            Self::Lzw => decompress_lzw,
             Self::Gzip => {
                 |input: &[u8], output: &mut [u8]| inflate_stream(input, output, GZIP_WINDOW_BITS)
             }
@@ -83,19 +115,20 @@ pub fn decompress_lz4(input: &[u8], output: &mut [u8]) -> Result<usize> {
     lz4_flex::block::decompress_into(input, output).map_err(|error| anyhow!("{error}"))
 }
 
-pub fn decompress_zstd(mut input: &[u8], output: &mut [u8]) -> Result<usize> {
+pub fn decompress_zstd(input: &[u8], output: &mut [u8]) -> Result<usize> {
+    zstd_safe::decompress(output, input).map_err(|code| anyhow!(zstd_safe::get_error_name(code)))
+}
+
+fn decompress_lzw(mut input: &[u8], output: &mut [u8]) -> Result<usize> {
+    let mut decoder = weezl::decode::Decoder::with_tiff_size_switch(weezl::BitOrder::Msb, 8);
     let mut size = 0;
-    while !input.is_empty() {
-        let mut stream = ruzstd::decoding::StreamingDecoder::new(&mut input)?;
-        while let count @ 1.. = stream.read(&mut output[size..])? {
-            size += count;
+    loop {
+        let result = decoder.decode_bytes(input, &mut output[size..]);
+        (input, size) = (&input[result.consumed_in..], size + result.consumed_out);
+        if size == output.len() || !matches!(result.status?, weezl::LzwStatus::Ok) {
+            return Ok(size);
         }
-        ensure!(stream.read(&mut [0])? == 0, "the data exceeds {} bytes", output.len());
-        let stored = stream.decoder.get_checksum_from_data();
-        let computed = stream.decoder.get_calculated_checksum();
-        ensure!(stored.is_none() || stored == computed, "the checksum does not match");
     }
-    Ok(size)
 }
 
 fn strip_checksum(mut bytes: Vec<u8>, compute_checksum: fn(&[u8]) -> u32) -> Result<Vec<u8>> {

@@ -1,6 +1,8 @@
 //! Evaluates an expression one short row at a time, so that its intermediates stay in the cache.
 
 use crate::chunks::RecentChunks;
+use crate::grouping::{Grouping, RowTargets, Scatterer};
+use crate::host::read_input;
 use crate::operators::{GROUP_LENGTH, holds_for_all};
 use crate::program::{Expression, Instruction, Output, Register};
 use crate::reader::{Reader, Row};
@@ -19,6 +21,7 @@ struct Slot<'a> {
     /// The number of the row that `values` holds.
     row_number: Option<u64>,
     reader: Option<Reader<'a>>,
+    table: Vec<f64>,
     /// The result of [`list_dependencies`], or empty until it is needed.
     schedule: Vec<Register>,
     /// How many values a suspended `Choose` has copied.
@@ -38,17 +41,25 @@ struct Evaluator<'a> {
 /// Results of the first output may already be written to `stream`.
 pub fn evaluate_expression(
     mut expression: Expression,
+    grouping: Option<Grouping>,
     outputs: &[Output],
     stream: &mut dyn Write,
 ) -> Result<Vec<Accumulator>> {
     // A last axis of length 1 gives a zero-dimensional expression its row.
     expression.shape.push(1);
+    let (outer_axes, row_axis) = choose_loop_order(&expression);
+    let group_count = grouping.map(|Grouping { labels, sections }| {
+        if let Some(labels) = labels {
+            expression.results.push(expression.instructions.len());
+            expression.instructions.push(Instruction::Read(labels));
+        }
+        sections.iter().map(|section| section.group_count).sum::<usize>()
+    });
     let Expression { shape, reduced_axes, instructions, results } = &expression;
     let (result_strides, result_count) =
         compute_strides(shape, |axis| !reduced_axes.contains(&axis));
     let (sample_strides, sample_count) =
         compute_strides(shape, |axis| reduced_axes.contains(&axis));
-    let (outer_axes, row_axis) = choose_loop_order(&expression);
     // A step of one of these outermost loops completes a segment of consecutive results.
     let kept_axes =
         (0..shape.len()).filter(|axis| shape[*axis] > 1 && !reduced_axes.contains(axis));
@@ -58,14 +69,17 @@ pub fn evaluate_expression(
         .collect();
     let segment_length =
         segment_axes.last().map_or(result_count, |&axis| result_strides[axis].min(result_count));
+    let total_count = result_count * group_count.unwrap_or(1);
     let create_accumulator =
-        |output| Accumulator::new(output, result_count, segment_length, sample_count);
+        |output| Accumulator::new(output, total_count, segment_length, sample_count);
     let mut accumulators: Vec<Accumulator> = outputs.iter().map(create_accumulator).collect();
     if shape.contains(&0) {
         return Ok(accumulators);
     }
 
     let mut evaluator = Evaluator::new(instructions, row_axis)?;
+    let mut scatterer = group_count
+        .map(|count| Scatterer::new(count, result_count, result_strides[row_axis], MAX_ROW_LENGTH));
     let mut position = vec![0; shape.len()];
     loop {
         for start in (0..shape[row_axis]).step_by(MAX_ROW_LENGTH) {
@@ -78,9 +92,26 @@ pub fn evaluate_expression(
                     stride: strides[row_axis],
                 });
             evaluator.row_number += 1;
+            let targets = match (&mut scatterer, results.last()) {
+                (Some(scatterer), Some(&labels)) => {
+                    evaluator.compute_register(labels, &row)?;
+                    scatterer.locate_row(destination, &evaluator.slots[labels].values, length)
+                }
+                _ => RowTargets::Even(destination),
+            };
+            if matches!(targets, RowTargets::None) {
+                continue;
+            }
             for (accumulator, &register) in accumulators.iter_mut().zip(results) {
                 evaluator.compute_register(register, &row)?;
-                accumulator.add_row(destination, sample, &evaluator.slots[register].values, length);
+                let values = &evaluator.slots[register].values;
+                match targets {
+                    RowTargets::Even(destination) => {
+                        accumulator.add_row(destination, sample, values, length);
+                    }
+                    RowTargets::Scattered(targets) => accumulator.scatter_row(targets, values)?,
+                    RowTargets::None => {}
+                }
             }
         }
         let Some(level) = outer_axes.iter().rposition(|&axis| position[axis] + 1 < shape[axis])
@@ -145,9 +176,9 @@ fn list_dependencies(instructions: &[Instruction], root: Register) -> Vec<Regist
             Instruction::Scalar(_) => continue,
             Instruction::Read(_) => &[][..],
             Instruction::Apply(_, operands) => operands,
-            Instruction::Cast(_, operand) | Instruction::Choose(operand, _) => {
-                std::slice::from_ref(operand)
-            }
+            Instruction::Cast(_, operand)
+            | Instruction::LookUp(_, _, operand)
+            | Instruction::Choose(operand, _) => std::slice::from_ref(operand),
         };
         if registers.insert(register) {
             unvisited.extend(operands);
@@ -165,10 +196,20 @@ impl<'a> Evaluator<'a> {
                 Instruction::Read(array) => (0.0, Some(Reader::new(array, row_axis)?)),
                 _ => (0.0, None),
             };
+            let table = match instruction {
+                Instruction::LookUp(_, input, _) => read_input(*input)?
+                    .as_chunks()
+                    .0
+                    .iter()
+                    .map(|x| f64::from_le_bytes(*x))
+                    .collect(),
+                _ => Vec::new(),
+            };
             Ok(Slot {
                 values: vec![initial_value; MAX_ROW_LENGTH],
                 row_number: None,
                 reader,
+                table,
                 schedule: Vec::new(),
                 chosen_count: 0,
             })
@@ -225,6 +266,10 @@ impl<'a> Evaluator<'a> {
             }
             Instruction::Cast(element_type, operand) => {
                 element_type.cast_values(&self.slots[*operand].values[..row.length], values)?;
+            }
+            Instruction::LookUp(function, _, operand) => {
+                let table = &self.slots[register].table;
+                function.apply_to_row(table, &self.slots[*operand].values, values)?;
             }
             Instruction::Apply(operator, operands) => {
                 let padded_length = row.length.next_multiple_of(GROUP_LENGTH);

@@ -3,12 +3,13 @@
 //! Each sum is the unevaluated total of two `f64`, which error-free additions update with SIMD.
 //! That holds about 106 significant bits. What does not fit goes to a sparse map of big integers.
 
+use crate::grouping::decode_index;
 use crate::operators::holds_for_all;
 use crate::partial::{Decoder, encode_bytes, encode_count, encode_plane};
 use anyhow::{Result, ensure};
 use num_bigint::{BigInt, Sign};
 use std::collections::BTreeMap;
-use std::ops::{Add, Sub};
+use std::ops::{Add, Range, Sub};
 use wide::f64x4;
 
 const FRACTION_BITS: u64 = f64::MANTISSA_DIGITS as u64 - 1;
@@ -45,6 +46,50 @@ impl ExactSums {
     pub fn new(length: usize) -> Self {
         let (highs, lows) = (vec![0.0; length], vec![0.0; length]);
         Self { highs, lows, excesses: BTreeMap::new(), non_finite: Vec::new() }
+    }
+
+    pub fn get_length(&self) -> usize {
+        self.highs.len()
+    }
+
+    /// Removes the sums from `start` on, and returns them.
+    pub fn split_off(&mut self, start: usize) -> Self {
+        let excesses = self.excesses.split_off(&start).into_iter();
+        Self {
+            highs: self.highs.split_off(start),
+            lows: self.lows.split_off(start),
+            excesses: excesses.map(|(index, excess)| (index - start, excess)).collect(),
+            non_finite: self.non_finite.split_off(start.min(self.non_finite.len())),
+        }
+    }
+
+    /// Adds each term to the sum that its entry of `targets` encodes, and 1 to that sum's count.
+    pub fn add_scattered(
+        &mut self,
+        targets: &[f64],
+        terms: &[f64],
+        skips_nan: bool,
+        counts: Option<&mut [f64]>,
+    ) {
+        let counts = counts.unwrap_or_default();
+        if counts.is_empty() && holds_for_all(terms, |group| group.simd_eq(f64x4::ZERO)) {
+            return;
+        }
+        for (target, &term) in targets.iter().zip(terms) {
+            let index = decode_index(*target);
+            let Some(high) = self.highs.get_mut(index) else { continue };
+            match add_with_error(*high, term) {
+                (sum, 0.0) => *high = sum,
+                _ if skips_nan && term.is_nan() => continue,
+                (sum, error) => match add_with_error(self.lows[index], error) {
+                    (low, 0.0) => (*high, self.lows[index]) = (sum, low),
+                    _ => self.add_term(index, term),
+                },
+            }
+            if let Some(count) = counts.get_mut(index) {
+                *count += 1.0;
+            }
+        }
     }
 
     pub fn add_term(&mut self, index: usize, term: f64) {
@@ -143,16 +188,18 @@ impl ExactSums {
         }
     }
 
-    pub fn merge_partial(&mut self, partial: &mut Decoder<'_>) -> Result<()> {
-        let length = self.highs.len();
+    pub fn merge_partial(&mut self, partial: &mut Decoder<'_>, range: Range<usize>) -> Result<()> {
+        let length = range.len();
         for _ in 0..3 {
-            partial.visit_plane(length, true, |start, terms| self.add_elementwise(start, terms))?;
+            partial.visit_plane(length, true, |start, terms| {
+                self.add_elementwise(range.start + start, terms)
+            })?;
         }
         for _ in 0..partial.decode_count()? {
             let index = partial.decode_count()?;
             ensure!(index < length, "a partial sum has index {index}, but the length is {length}");
             let excess = BigInt::from_signed_bytes_le(partial.decode_bytes()?);
-            *self.excesses.entry(index).or_default() += excess;
+            *self.excesses.entry(range.start + index).or_default() += excess;
         }
         Ok(())
     }

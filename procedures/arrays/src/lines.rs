@@ -1,9 +1,13 @@
 //! Functions of a *line*: all samples of one result, in order. They have no partial form.
 
 use crate::exact_sum::{RunningSum, are_sums_exact};
+#[cfg(feature = "extended")]
+use crate::matrices::Factors;
 use crate::operators::holds_for_all;
 use crate::program::Number;
 use crate::quantiles::{Scratch, append_quantiles, append_weighted_quantiles};
+#[cfg(feature = "extended")]
+use rustfft::{FftDirection, FftPlanner, num_complex::Complex64};
 use serde::Deserialize;
 use std::collections::VecDeque;
 
@@ -35,6 +39,19 @@ pub enum LineFunction {
     InterpolateGaps,
     /// Multiplies each value by the previous result plus 1, which counts consecutive ones.
     RunLengths,
+    /// The discrete Fourier transform, without a factor. Real parts alternate with imaginary ones.
+    #[cfg(feature = "extended")]
+    Fourier {
+        is_inverse: bool,
+    },
+    /// The line is a matrix.
+    #[cfg(feature = "extended")]
+    Factorization {
+        factors: Factors,
+        column_count: usize,
+    },
+    /// Increasing, with NaN last.
+    Sort,
     /// One result for each run of `length` samples, at a cost that does not depend on `length`.
     Window {
         length: usize,
@@ -89,6 +106,16 @@ impl LineFunction {
         scratch: &mut Scratch,
     ) {
         let term_count = match *self {
+            #[cfg(feature = "extended")]
+            Self::Fourier { is_inverse } => {
+                let direction =
+                    if is_inverse { FftDirection::Inverse } else { FftDirection::Forward };
+                let planner = scratch.fourier_planner.get_or_insert_with(FftPlanner::new);
+                let pairs = lines.as_chunks().0.iter();
+                let mut numbers: Vec<_> = pairs.map(|&[re, im]| Complex64 { re, im }).collect();
+                planner.plan_fft(line_length / 2, direction).process(&mut numbers);
+                return results.extend(numbers.iter().flat_map(|number| [number.re, number.im]));
+            }
             Self::CumulativeSum => Some(line_length),
             Self::Window { length, statistic: Statistic::Sum, skips_nan } => {
                 if skips_nan && !holds_for_all(lines, |group| group.simd_eq(group)) {
@@ -150,6 +177,18 @@ impl LineFunction {
                     }
                     if index - last_index <= limit { last_value } else { value }
                 }));
+            }
+            #[cfg(feature = "extended")]
+            Self::Fourier { .. } => unreachable!("all lines are transformed together"),
+            #[cfg(feature = "extended")]
+            Self::Factorization { factors, column_count } => {
+                factors.append_results(line, column_count, results);
+            }
+            Self::Sort => {
+                let start = results.len();
+                results.extend(line.iter().filter(|value| !value.is_nan()));
+                results[start..].sort_unstable_by(f64::total_cmp);
+                results.resize(start + line.len(), f64::NAN);
             }
             Self::InterpolateGaps => append_interpolation(line.as_chunks().0, results),
             Self::RunLengths => append_scan(line, 0.0, results, |run, value| value * (run + 1.0)),

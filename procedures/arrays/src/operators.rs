@@ -13,15 +13,24 @@ pub enum Operator {
     Absolute,
     Add,
     Arccos,
+    Arccosh,
     Arcsin,
+    Arcsinh,
     Arctan,
     Arctan2,
+    Arctanh,
+    BitwiseAnd,
+    BitwiseOr,
+    BitwiseXor,
     Cbrt,
     Ceil,
+    Copysign,
     Cos,
     Cosh,
     Divide,
     Equal,
+    Erf,
+    Erfc,
     Exp,
     Exp2,
     Expm1,
@@ -29,6 +38,7 @@ pub enum Operator {
     FloorDivide,
     Fmax,
     Fmin,
+    Fmod,
     Greater,
     GreaterEqual,
     Hypot,
@@ -131,6 +141,14 @@ fn map_binary(values: &mut [f64], operands: [&[f64]; 2], function: impl Fn(f64, 
     map_groups(values, operands, |[x, y]| function(x, y));
 }
 
+/// A missing operand gives a missing result.
+#[inline(always)]
+fn map_integers(values: &mut [f64], operands: [&[f64]; 2], function: impl Fn(i64, i64) -> i64) {
+    map_binary(values, operands, |x, y| {
+        if (x + y).is_nan() { f64::NAN } else { function(x as i64, y as i64) as f64 }
+    });
+}
+
 #[inline(always)]
 fn map_predicate<const N: usize>(
     values: &mut [f64],
@@ -197,6 +215,11 @@ impl Operator {
             Self::Arccos => map_unary(values, operand, f64::acos),
             Self::Arcsin => map_unary(values, operand, f64::asin),
             Self::Arctan => map_unary(values, operand, f64::atan),
+            Self::Arccosh => map_unary(values, operand, libm::acosh),
+            Self::Arcsinh => map_unary(values, operand, libm::asinh),
+            Self::Arctanh => map_unary(values, operand, libm::atanh),
+            Self::Erf => map_unary(values, operand, libm::erf),
+            Self::Erfc => map_unary(values, operand, libm::erfc),
             Self::Cbrt => map_unary(values, operand, f64::cbrt),
             Self::Ceil => map_unary(values, operand, f64::ceil),
             Self::Cos => map_unary(values, operand, f64::cos),
@@ -236,6 +259,11 @@ impl Operator {
         match self {
             Self::Add => map_vectors(values, operands, |[x, y]| x + y),
             Self::Arctan2 => map_binary(values, operands, f64::atan2),
+            Self::BitwiseAnd => map_integers(values, operands, |x, y| x & y),
+            Self::BitwiseOr => map_integers(values, operands, |x, y| x | y),
+            Self::BitwiseXor => map_integers(values, operands, |x, y| x ^ y),
+            Self::Copysign => map_binary(values, operands, f64::copysign),
+            Self::Fmod => map_binary(values, operands, |x, y| x % y),
             Self::Divide => map_vectors(values, operands, |[x, y]| x / y),
             Self::FloorDivide => map_binary(values, operands, |x, y| divide_with_remainder(x, y).0),
             Self::Fmax => {

@@ -1,18 +1,19 @@
-//! The program format, which `python/hashfold/arrays/lowering.py` writes.
+//! The program format, which `python/hashfold/arrays/planning/lowering.py` writes.
 
 use crate::codecs::Codec;
 use crate::element::ElementType;
 use crate::lines::LineFunction;
 use crate::operators::Operator;
+use crate::tables::TableFunction;
 use serde::Deserialize;
 
-pub const VERSION: u32 = 1;
+pub const VERSION: u32 = 2;
 
 /// An index into [`Expression::instructions`], which names that instruction's value.
 pub type Register = usize;
 
 /// An `f64` written as a string, because JSON has no NaN or infinity.
-#[derive(Clone, Copy, Debug, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
 #[serde(try_from = "String")]
 pub struct Number(pub f64);
 
@@ -39,10 +40,10 @@ pub struct Program {
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 pub enum Task {
     Evaluate(Expression),
-    /// Each input holds partial reductions of `length` elements for every output.
+    /// For every output, each input holds the partial reductions of its range of `length` results.
     Merge {
         length: usize,
-        input_count: usize,
+        ranges: Vec<(usize, usize)>,
     },
 }
 
@@ -97,6 +98,8 @@ pub enum Instruction {
     Read(Array),
     Apply(Operator, Vec<Register>),
     Cast(ElementType, Register),
+    /// The table is an input that holds little-endian `f64` values.
+    LookUp(TableFunction, usize, Register),
     /// The first value is an index into the others. Only those that a row selects are computed.
     Choose(Register, Vec<Register>),
 }

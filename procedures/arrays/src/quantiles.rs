@@ -12,6 +12,8 @@ const MAX_SELECTED_QUANTILE_COUNT: usize = 4;
 pub struct Scratch {
     keys: Vec<i64>,
     ranks: Vec<usize>,
+    #[cfg(feature = "extended")]
+    pub fourier_planner: Option<rustfft::FftPlanner<f64>>,
 }
 
 /// An integer that orders like `value`, with one zero. Integers compare faster than floats.
@@ -53,7 +55,7 @@ pub fn append_quantiles(
     probabilities: &[Number],
     [alpha, beta]: [f64; 2],
     results: &mut Vec<f64>,
-    Scratch { keys, ranks }: &mut Scratch,
+    Scratch { keys, ranks, .. }: &mut Scratch,
 ) {
     keys.clear();
     keys.extend(line.iter().filter(|value| !value.is_nan()).map(|value| encode_key(*value)));

@@ -2,6 +2,7 @@
 
 use crate::element::ElementType;
 use crate::exact_sum::ExactSums;
+use crate::grouping::decode_index;
 use crate::operators::{GROUP_LENGTH, holds_for_all, map_vectors};
 use crate::partial::{Decoder, encode_plane};
 use crate::positions::Positions;
@@ -9,6 +10,7 @@ use crate::program::{Output, Reducer};
 use crate::sample_writer::SampleWriter;
 use anyhow::{Result, bail};
 use std::io::Write;
+use std::ops::Range;
 
 /// Element `i` of a row belongs to the state's element `start + i * stride`.
 #[derive(Clone, Copy)]
@@ -162,6 +164,43 @@ impl Accumulator {
         }
     }
 
+    /// Adds each value to the result that its entry of `targets` encodes, if there is one.
+    #[inline(never)]
+    pub fn scatter_row(&mut self, targets: &[f64], values: &[f64]) -> Result<()> {
+        let values = &values[..targets.len()];
+        match self {
+            Self::Sum { sums, counts, skips_nan, .. } => {
+                sums.add_scattered(targets, values, *skips_nan, counts.as_deref_mut());
+            }
+            Self::Extremum { minima, sign } => {
+                for (target, value) in targets.iter().zip(values) {
+                    if let Some(minimum) = minima.get_mut(decode_index(*target)) {
+                        *minimum = select_minimum(*minimum, *sign * value);
+                    }
+                }
+            }
+            _ => bail!("this reducer has no grouped form"),
+        }
+        Ok(())
+    }
+
+    /// Removes the last `tail_count` of its `group_count` groups, and returns them.
+    pub fn split_off_groups(&mut self, tail_count: usize, group_count: usize) -> Result<Self> {
+        let find_start = |length: usize| length / group_count * (group_count - tail_count);
+        Ok(match self {
+            &mut Self::Sum { ref mut sums, ref mut counts, skips_nan, returns_error, .. } => {
+                let start = find_start(sums.get_length());
+                let counts = counts.as_mut().map(|counts| counts.split_off(start));
+                let (sums, terms) = (sums.split_off(start), Vec::new());
+                Self::Sum { sums, counts, skips_nan, returns_error, terms }
+            }
+            Self::Extremum { minima, sign } => {
+                Self::Extremum { minima: minima.split_off(find_start(minima.len())), sign: *sign }
+            }
+            _ => bail!("this reducer has no grouped form"),
+        })
+    }
+
     /// `output` is given if no earlier output remains to be written.
     pub fn finish_segment(&mut self, output: Option<&mut dyn Write>) -> Result<()> {
         match self {
@@ -186,7 +225,8 @@ impl Accumulator {
         Ok(())
     }
 
-    pub fn merge_partial(&mut self, partial: &mut Decoder<'_>) -> Result<()> {
+    /// `partial` holds the results in `range`. Only a grouped reducer's range may omit some.
+    pub fn merge_partial(&mut self, partial: &mut Decoder<'_>, range: Range<usize>) -> Result<()> {
         fn merge_plane(
             partial: &mut Decoder<'_>,
             plane: &mut [f64],
@@ -198,17 +238,20 @@ impl Accumulator {
         }
         match self {
             Self::Sum { sums, counts, .. } => {
-                sums.merge_partial(partial)?;
-                counts.iter_mut().try_for_each(|counts| merge_plane(partial, counts, |x, y| x + y))
+                sums.merge_partial(partial, range.clone())?;
+                let counts = counts.as_mut().map(|counts| &mut counts[range]);
+                counts.map_or(Ok(()), |counts| merge_plane(partial, counts, |x, y| x + y))
             }
-            Self::Extremum { minima, .. } => merge_plane(partial, minima, select_minimum),
+            Self::Extremum { minima, .. } => {
+                merge_plane(partial, &mut minima[range], select_minimum)
+            }
             Self::First(values) => merge_plane(partial, values, select_first),
             Self::Position(positions) => positions.merge_partial(partial),
             Self::Samples { .. } => bail!("this reducer has no partial form"),
         }
     }
 
-    pub fn write_results(self, dtype: ElementType, output: &mut impl Write) -> Result<()> {
+    pub fn write_results(self, dtype: ElementType, output: &mut dyn Write) -> Result<()> {
         let results = match self {
             Self::Sum { sums, returns_error: true, .. } => sums.compute_errors(),
             Self::Sum { sums, counts, .. } => {

@@ -1,20 +1,22 @@
 """The array type that xarray wraps. NumPy's protocols turn every operation into an expression."""
 
+import functools
 import math
 import sys
 from collections.abc import Callable, Sequence
-from typing import Any, NoReturn, Self, TypeVar
+from typing import Any, NoReturn, Self, TypeVar, cast
 
 import numpy as np
 from numpy.lib.mixins import NDArrayOperatorsMixin
 from numpy.typing import DTypeLike, NDArray
 from xarray.core import dtypes
 
-from hashfold.arrays import views
-from hashfold.arrays.exported_values import BufferOwner, ExportedValues
-from hashfold.arrays.expressions import Constant, Elementwise, Expression
-from hashfold.arrays.planner import Plan
-from hashfold.arrays.results import copy_computation
+from hashfold.arrays.expressions import views
+from hashfold.arrays.expressions.assignment import assign_values
+from hashfold.arrays.expressions.exported_values import BufferOwner, ExportedValues
+from hashfold.arrays.expressions.nodes import Constant, Elementwise, Expression
+from hashfold.arrays.planning.planner import Plan
+from hashfold.arrays.planning.results import copy_computation
 from hashfold.client import Client, get_default_client
 from hashfold.errors import UnsupportedOperationError
 
@@ -35,6 +37,8 @@ Function = TypeVar("Function", bound=Callable[..., Any])
 
 # The implementations of NumPy's functions and ufuncs, which `functions` and `reductions` register.
 IMPLEMENTATIONS: dict[object, Callable[..., Any]] = {}
+# Those for calls with a complex argument.
+COMPLEX_IMPLEMENTATIONS: dict[object, Callable[..., Any]] = {}
 
 
 def refuse_operation(description: str, advice: str = "") -> NoReturn:
@@ -54,10 +58,20 @@ def is_explicit_conversion(function_name: str | None = None) -> bool:
         module_name = frame.f_globals.get("__name__", "")
         if module_name.startswith("xarray."):
             function_name = frame.f_code.co_name
-        elif module_name != "hashfold.arrays.xarray_hooks":
+        elif module_name != "hashfold.arrays.compat.xarray_hooks":
             break
         frame = frame.f_back
     return function_name in EXPLICIT_CONVERSIONS
+
+
+def is_complex(value: Any) -> bool:
+    if type(value) in (list, tuple):
+        return any(map(is_complex, value))
+    return isinstance(value, complex) or getattr(getattr(value, "dtype", None), "kind", "") == "c"
+
+
+def find_implementation(function: Any, arguments: Sequence[Any]) -> Callable[..., Any] | None:
+    return (COMPLEX_IMPLEMENTATIONS if is_complex(arguments) else IMPLEMENTATIONS).get(function)
 
 
 def is_masked_array(value: Any) -> bool:
@@ -81,7 +95,7 @@ def replace_masks(value: Any) -> Any:
 
 
 def detach_operand(value: Any) -> Any:
-    """An operation may return its operand, but its result must not share the exported values."""
+    """An operation may return its operand, but its result must be another array."""
     if type(value) in (list, tuple):
         return type(value)(map(detach_operand, value))
     return value.copy() if isinstance(value, LazyArray) else value
@@ -108,6 +122,28 @@ def delegate_to(function: Callable[..., Any]) -> Callable[..., Any]:
 def assign_result(ufunc: np.ufunc) -> Callable[..., Any]:
     """An augmented assignment, which returns a new array of the old dtype."""
     return lambda self, other: ufunc(self, other).astype(self.dtype, casting="same_kind")
+
+
+class MaskedSelection:
+    """`array[mask]` for a lazy mask. Of unknown length, it allows only `array[mask] += 1`."""
+
+    def __init__(self, array: "LazyArray", mask: "LazyArray") -> None:
+        self.array, self.mask = array, mask
+
+    def _update_values(self, ufunc: np.ufunc, other: Any) -> Self:
+        if np.ndim(other) > 0:
+            self._refuse_use()
+        self.array = assign_result(ufunc)(self.array, other)
+        return self
+
+    def _refuse_use(self, *_: Any, **__: Any) -> NoReturn:
+        refuse_operation("Indexing by a lazy array", "Use .where() to mask. ")
+
+    __iadd__ = functools.partialmethod(_update_values, np.add)
+    __imul__ = functools.partialmethod(_update_values, np.multiply)
+    __isub__ = functools.partialmethod(_update_values, np.subtract)
+    __itruediv__ = functools.partialmethod(_update_values, np.divide)
+    __array__ = __bool__ = __eq__ = __getattr__ = __len__ = __ne__ = _refuse_use
 
 
 class LazyArray(NDArrayOperatorsMixin):
@@ -137,7 +173,7 @@ class LazyArray(NDArrayOperatorsMixin):
 
     def _replace_values(self, values: NDArray[Any]) -> None:
         # `requested_blocks` imports this module.
-        from hashfold.arrays.requested_blocks import copy_request
+        from hashfold.arrays.expressions.requested_blocks import copy_request
 
         boundaries = self._expression.boundaries
         expression = views.map_axes(Constant(values), range(self.ndim), self.shape, boundaries)
@@ -148,8 +184,34 @@ class LazyArray(NDArrayOperatorsMixin):
     def chunks(self) -> tuple[tuple[int, ...], ...]:
         return tuple(tuple(np.diff(axis).tolist()) for axis in self._expression.boundaries)
 
+    @property
+    def chunksize(self) -> tuple[int, ...]:
+        return tuple(map(max, self.chunks))
+
+    @property
+    def numblocks(self) -> tuple[int, ...]:
+        return tuple(len(axis) - 1 for axis in self._expression.boundaries)
+
+    # The modules of the following methods import this one.
+    def rechunk(self, chunks: Any = "auto", **_: Any) -> "LazyArray":
+        from hashfold.arrays.manager import ChunkManager
+
+        return ChunkManager().rechunk(self, chunks)
+
+    def map_blocks(self, function: Callable[..., Any], *args: Any, **options: Any) -> "LazyArray":
+        from hashfold.functions.blockwise import map_blocks
+
+        return map_blocks(function, self, *args, **options)
+
+    def map_overlap(
+        self, function: Callable[..., Any], depth: Any, boundary: Any = None, **options: Any
+    ) -> "LazyArray":
+        from hashfold.functions.blockwise import map_overlap
+
+        return map_overlap(function, self, depth=depth, boundary=boundary, **options)
+
     def __repr__(self) -> str:
-        block_count = math.prod(len(axis) - 1 for axis in self._expression.boundaries)
+        block_count = math.prod(self.numblocks)
         return f"hashfold.LazyArray<shape={self.shape}, dtype={self.dtype}, blocks={block_count}>"
 
     def _repr_inline_(self, _max_width: int) -> str:
@@ -192,20 +254,25 @@ class LazyArray(NDArrayOperatorsMixin):
         # xarray objects unwrap themselves, and call the ufunc again.
         if any(hasattr(operand, "dims") for operand in operands):
             return NotImplemented
-        if method != "__call__" or options or ufunc not in IMPLEMENTATIONS:
+        implementation = find_implementation(ufunc, operands)
+        if implementation is None and not is_complex(operands):
+            from hashfold.functions.gufuncs import find_special_function
+
+            implementation = find_special_function(ufunc)
+        if method != "__call__" or options or implementation is None:
             details = "" if method == "__call__" else f".{method}"
             refuse_operation(f"numpy.{ufunc.__name__}{details}({', '.join(['...', *options])})")
         if any(map(is_masked_array, operands)):
             return apply_with_masks(ufunc, operands)
-        return IMPLEMENTATIONS[ufunc](*map(detach_operand, operands))
+        return implementation(*map(detach_operand, operands))
 
     def __array_function__(
         self, function: Callable[..., Any], _types: Any, arguments: Any, options: Any
     ) -> Any:
-        if function not in IMPLEMENTATIONS:
+        if (implementation := find_implementation(function, arguments)) is None:
             refuse_operation(f"{function.__module__}.{function.__name__}")
         options = {name: replace_masks(value) for name, value in options.items()}
-        return IMPLEMENTATIONS[function](*detach_operand(replace_masks(arguments)), **options)
+        return implementation(*detach_operand(replace_masks(arguments)), **options)
 
     def __pow__(self, exponent: Any) -> Any:
         """NumPy's operator squares booleans to another dtype than `numpy.power` does."""
@@ -223,14 +290,34 @@ class LazyArray(NDArrayOperatorsMixin):
     __itruediv__ = assign_result(np.divide)
     __ixor__ = assign_result(np.bitwise_xor)
 
-    def __getitem__(self, key: Any) -> "LazyArray":
-        key = key if isinstance(key, tuple) else (key,)
-        if any(isinstance(item, LazyArray) for item in key):
-            refuse_operation("Indexing by a lazy array", "Use .where() to mask. ")
-        return LazyArray(views.index_axes(self.expression, key))
+    def _is_lazy_mask(self, key: Any) -> bool:
+        return isinstance(key, LazyArray) and (key.dtype.kind, key.shape) == ("b", self.shape)
 
-    def __setitem__(self, _key: Any, _value: Any) -> None:
-        refuse_operation("Assignment to elements", "Use .where() instead. ")
+    def __getitem__(self, key: Any) -> "LazyArray":
+        if self._is_lazy_mask(key):
+            return cast("LazyArray", MaskedSelection(self.copy(), key))
+        return LazyArray(views.index_axes(self.expression, convert_key(key)))
+
+    def __setitem__(self, key: Any, value: Any) -> None:
+        """As with Dask, it does not change the arrays that this one was derived from."""
+        if self.exported_values is not None and self.exported_values.get_owner() is not None:
+            refuse_operation("Assignment to an array whose .values are in use", "Assign to those. ")
+        if isinstance(value, MaskedSelection) and value.mask is key:
+            result: Any = np.where(key, value.array.astype(self.dtype), self)
+        elif self._is_lazy_mask(key) and np.ndim(value) == 0:
+            result = np.where(key, convert_to_lazy(value, self.dtype), self)
+        else:
+            values = convert_to_lazy(value, self.dtype).expression
+            result = LazyArray(assign_values(self.expression, convert_key(key), values))
+        self._expression = result.expression
+
+    @property
+    def nbytes(self) -> int:
+        return self.size * self.itemsize
+
+    @property
+    def T(self) -> "LazyArray":
+        return self.transpose()
 
     @property
     def itemsize(self) -> int:
@@ -243,11 +330,15 @@ class LazyArray(NDArrayOperatorsMixin):
             dtype = np.dtype(np.float64)
         if not np.can_cast(self.dtype, dtype, casting):
             raise TypeError(f"cannot cast {self.dtype} to {dtype} with casting={casting!r}")
+        if dtype.kind == "c":
+            return COMPLEX_IMPLEMENTATIONS[np.astype](self, dtype)  # type: ignore[no-any-return]
         if dtype == self.dtype:
             return self.copy()
         return LazyArray(Elementwise(None, [self.expression], dtype))
 
-    def reshape(self, *shape: Any) -> "LazyArray":
+    def reshape(self, *shape: Any, order: str = "C") -> "LazyArray":
+        if order != "C":
+            refuse_operation(f"reshape with order={order!r}")
         return LazyArray(views.reshape_axes(self.expression, np.ravel(shape).astype(int).tolist()))
 
     def transpose(self, *axes: Any) -> "LazyArray":
@@ -255,7 +346,7 @@ class LazyArray(NDArrayOperatorsMixin):
         return LazyArray(views.transpose_axes(self.expression, order))
 
     def copy(self) -> "LazyArray":
-        return self if self.exported_values is None else LazyArray(self.expression)
+        return LazyArray(self.expression)
 
     def conj(self) -> "LazyArray":
         return self.copy()
@@ -267,25 +358,42 @@ class LazyArray(NDArrayOperatorsMixin):
         return LazyArray, (self.expression,)
 
     @property
-    def real(self) -> Self:
-        return self
+    def real(self) -> Any:
+        return self.copy()
 
     @property
-    def imag(self) -> "LazyArray":
+    def imag(self) -> Any:
         return convert_to_lazy(np.broadcast_to(np.zeros((), self.dtype), self.shape))
 
     argmax = delegate_to(np.argmax)
     argmin = delegate_to(np.argmin)
+    argsort = delegate_to(np.argsort)
     all = delegate_to(np.all)
     any = delegate_to(np.any)
     clip = delegate_to(np.clip)
+    cumsum = delegate_to(np.cumsum)
+    dot = delegate_to(np.dot)
+    flatten = delegate_to(np.ravel)
     max = delegate_to(np.max)
     mean = delegate_to(np.mean)
     min = delegate_to(np.min)
+    prod = delegate_to(np.prod)
     ravel = delegate_to(np.ravel)
+    repeat = delegate_to(np.repeat)
     round = delegate_to(np.round)
+    searchsorted = delegate_to(np.searchsorted)
     squeeze = delegate_to(np.squeeze)
+    std = delegate_to(np.std)
     sum = delegate_to(np.sum)
+    swapaxes = delegate_to(np.swapaxes)
+    var = delegate_to(np.var)
+
+
+def convert_key(key: Any) -> tuple[Any, ...]:
+    key = key if isinstance(key, tuple) else (key,)
+    if any(isinstance(item, LazyArray) for item in key):
+        refuse_operation("Indexing by a lazy array", "Use .where() to mask. ")
+    return key  # type: ignore[no-any-return]
 
 
 def convert_to_lazy(value: Any, dtype: DTypeLike | None = None) -> LazyArray:

@@ -1,5 +1,6 @@
 """The entry point through which xarray computes and rechunks lazy arrays."""
 
+import math
 from collections.abc import Callable, Hashable, Mapping, Sequence
 from types import SimpleNamespace
 from typing import Any
@@ -9,14 +10,26 @@ import xarray as xr
 from xarray.core.dataarray import _THIS_ARRAY
 from xarray.namedarray.parallelcompat import ChunkManagerEntrypoint
 
-from hashfold.arrays import blocks, scans  # noqa: F401 (registers NumPy functions)
 from hashfold.arrays.array import LazyArray, convert_to_lazy, refuse_operation
-from hashfold.arrays.planner import Plan
-from hashfold.arrays.rechunking import set_boundaries
-from hashfold.arrays.results import Description, describe_variables
+from hashfold.arrays.expressions import blocks
+from hashfold.arrays.expressions.rechunking import set_boundaries
+from hashfold.arrays.operations import (  # noqa: F401 (they register NumPy functions)
+    compositions,
+    factorizations,
+    products,
+    scans,
+    tables,
+)
+from hashfold.arrays.operations.complex_numbers import ComplexArray
+from hashfold.arrays.planning.planner import Plan
+from hashfold.arrays.planning.results import Description, describe_variables
 from hashfold.client import Client, get_default_client
+from hashfold.estimates import Estimate, estimate_graph
+from hashfold.functions import blockwise
 from hashfold.functions.gufuncs import apply_gufunc
 from hashfold.graph import Graph
+
+AUTOMATIC_BLOCK_BYTES = 128 << 20
 
 
 def parse_chunks(length: int, request: Any, current: blocks.Index) -> blocks.Index:
@@ -31,6 +44,25 @@ def parse_chunks(length: int, request: Any, current: blocks.Index) -> blocks.Ind
     if isinstance(request, tuple | list) and sum(request) == length and min(request, default=0) > 0:
         return np.cumsum([0, *request])
     raise ValueError(f"chunks={request!r} is invalid for an axis of length {length}")
+
+
+def limit_blocks(boundaries: blocks.Boundaries, axes: list[int], limit: int) -> blocks.Boundaries:
+    """Gives `axes`, in order, blocks of one length, until a block has at most `limit` elements."""
+    result, shape = list(boundaries), blocks.get_block_shape(boundaries)
+    for axis in axes:
+        if (size := math.prod(shape)) > limit:
+            length, max_length = int(result[axis][-1]), max(1, limit // (size // shape[axis]))
+            shape[axis] = math.ceil(length / math.ceil(length / max_length))
+            result[axis] = blocks.create_boundaries(length, shape[axis])
+    return tuple(result)
+
+
+def parse_block_bytes(text: str) -> int:
+    if text == "auto":
+        return AUTOMATIC_BLOCK_BYTES
+    from dask.utils import parse_bytes
+
+    return parse_bytes(text)
 
 
 class ChunkManager(ChunkManagerEntrypoint[Any]):
@@ -57,6 +89,8 @@ class ChunkManager(ChunkManagerEntrypoint[Any]):
 
     def rechunk(self, data: LazyArray, chunks: Any, **_: Any) -> LazyArray:
         """Sets the blocks that later steps work on."""
+        if isinstance(data, ComplexArray):
+            return data.map_parts(lambda part: self.rechunk(part, chunks))
         if not isinstance(chunks, Mapping):
             chunks = dict(
                 enumerate(chunks if isinstance(chunks, tuple | list) else [chunks] * data.ndim)
@@ -65,6 +99,11 @@ class ChunkManager(ChunkManagerEntrypoint[Any]):
             parse_chunks(data.shape[axis], chunks.get(axis), current)
             for axis, current in enumerate(data.expression.boundaries)
         )
+        if automatic_axes := [
+            axis for axis in range(data.ndim) if isinstance(chunks.get(axis), str)
+        ]:
+            max_bytes = min(parse_block_bytes(chunks[axis]) for axis in automatic_axes)
+            boundaries = limit_blocks(boundaries, automatic_axes, max_bytes // data.itemsize)
         expression = set_boundaries(data.expression, boundaries)
         axes = [axis for axis in range(data.ndim) if not isinstance(chunks.get(axis), str | None)]
         # If the boundaries are unchanged, other arrays share the expression and its request.
@@ -72,11 +111,29 @@ class ChunkManager(ChunkManagerEntrypoint[Any]):
         return LazyArray(expression)
 
     def compute(
-        self, *data: Any, client: Client | None = None, descriptions: Sequence[Description] = ()
+        self,
+        *data: Any,
+        client: Client | None = None,
+        descriptions: Sequence[Description] = (),
+        **job_options: Any,
     ) -> tuple[Any, ...]:
+        """`job_options`, such as `budget` and `label`, are those of `Client.run_graph`."""
+        if any(isinstance(item, ComplexArray) for item in data):
+            lists = [item.parts if isinstance(item, ComplexArray) else [item] for item in data]
+            parts = iter(
+                self.compute(
+                    *(part for item in lists for part in item), client=client, **job_options
+                )
+            )
+            return tuple(
+                item.join_parts(next(parts), next(parts))
+                if isinstance(item, ComplexArray)
+                else next(parts)
+                for item in data
+            )
         client = client or get_default_client()
         expressions = [item.expression for item in data if isinstance(item, LazyArray)]
-        arrays = iter(Plan(expressions, client, descriptions).compute_arrays(client))
+        arrays = iter(Plan(expressions, client, descriptions).compute_arrays(client, **job_options))
         return tuple(next(arrays) if isinstance(item, LazyArray) else item for item in data)
 
     def persist(self, *data: Any, **_: Any) -> tuple[Any, ...]:
@@ -96,10 +153,20 @@ class ChunkManager(ChunkManagerEntrypoint[Any]):
         return apply_gufunc(func, signature, args, **options)
 
     def unify_chunks(self, *args: Any, **_: Any) -> Any:
-        refuse_operation("unify_chunks", "Operands need no common blocks. ")
+        """`args` alternates between arrays and the labels of their axes."""
+        pairs = list(zip(args[::2], args[1::2], strict=True))
+        candidates: dict[Hashable, list[blocks.Index]] = {}
+        for array, labels in pairs:
+            for label, cuts in zip(labels, blockwise.find_grid([array.real]), strict=True):
+                candidates.setdefault(label, []).append(cuts)
+        chunks = {
+            label: tuple(np.diff(blocks.unite_boundaries(int(item[0][-1]), item)).tolist())
+            for label, item in candidates.items()
+        }
+        return chunks, [self.rechunk(array, [chunks[x] for x in labels]) for array, labels in pairs]
 
-    def map_blocks(self, func: Callable[..., Any], *args: Any, **_: Any) -> Any:
-        refuse_operation(f"The Python function {func!r}")
+    def map_blocks(self, func: Callable[..., Any], *args: Any, **options: Any) -> Any:
+        return blockwise.map_blocks(func, *args, **options)
 
     def blockwise(self, func: Callable[..., Any], *args: Any, **_: Any) -> Any:
         refuse_operation(f"The Python function {func!r}")
@@ -129,6 +196,22 @@ def build_graph(*objects: xr.DataArray | xr.Dataset, client: Client | None = Non
     Once it has run, computing the same objects only downloads its results. `client` is used only to
     store files from an object store.
     """
+    return plan_objects(objects, client, is_estimate=False).graph
+
+
+def estimate_job(
+    *objects: xr.DataArray | xr.Dataset | Graph, client: Client | None = None
+) -> Estimate:
+    """What one graph, or the job of `build_graph(*objects)`, would cost now. It stores nothing."""
+    client = client or get_default_client()
+    match objects:
+        case [Graph() as graph]:
+            return estimate_graph(graph, client)
+    plan = plan_objects(objects, client, is_estimate=True)
+    return estimate_graph(plan.graph, client) if plan.graph._output_names else Estimate(0, 0, 0, 0)
+
+
+def plan_objects(objects: Sequence[Any], client: Client | None, is_estimate: bool) -> Plan:
     expressions: list[Any] = []
     descriptions: list[Description] = []
     starts = []
@@ -136,4 +219,4 @@ def build_graph(*objects: xr.DataArray | xr.Dataset, client: Client | None = Non
         starts.append(len(expressions))
         expressions += [array.expression for array in arrays]
         descriptions += own_descriptions
-    return Plan(expressions, client, descriptions, starts).graph
+    return Plan(expressions, client, descriptions, starts, is_estimate)

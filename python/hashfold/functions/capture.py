@@ -2,19 +2,23 @@
 
 The script is the value's identity: it is an input of each step, so it decides the computation
 hashes. It holds no path, line number, address or hash order, and anything that it cannot hold is
-refused. Libraries are only named, since the runtime's hash covers them.
+refused. Libraries are only named, since the runtime's hash covers them. So are the
+members of mounted `packages`.
 """
 
+import abc
 import base64
 import datetime
+import enum
 import functools
 import importlib.util
 import math
+import os
 import sys
 import sysconfig
 from collections.abc import Sequence
-from types import FunctionType, ModuleType, SimpleNamespace
-from typing import Any
+from types import FunctionType, MethodType, ModuleType, SimpleNamespace
+from typing import Any, NamedTuple
 
 import numpy as np
 import xarray as xr
@@ -22,6 +26,7 @@ from numpy.lib.array_utils import byte_bounds
 
 from hashfold.arrays.array import LazyArray
 from hashfold.errors import UnsupportedOperationError
+from hashfold.functions import objects, package_state, packages
 from hashfold.functions.runtime import LIBRARY_NAMES
 from hashfold.functions.sources import CaptureError, read_source
 
@@ -83,10 +88,6 @@ def is_library(module_name: str) -> bool:
     return path is None or path.startswith(sysconfig.get_path("stdlib"))
 
 
-def is_own_module(value: Any) -> bool:
-    return isinstance(value, ModuleType) and not is_library(value.__name__)
-
-
 def is_extended_precision(dtype: np.dtype[Any]) -> bool:
     """The runtime's `longdouble` has another format than this machine's."""
     return dtype.char in "gG"
@@ -124,27 +125,221 @@ def find_library_name(value: Any) -> str | None:
     return None
 
 
+def is_plain_data(value: Any) -> bool:
+    """A path is not, since it depends on the machine."""
+    if type(value) in (list, tuple, set, frozenset):
+        return all(map(is_plain_data, value))
+    if type(value) is dict:
+        return all(map(is_plain_data, value.items()))
+    if type(value) is str:
+        return not os.path.isabs(value)
+    if isinstance(value, np.ndarray | np.generic):
+        return value.dtype.kind in "biuf" and not is_extended_precision(value.dtype)
+    return value is None or type(value) in (bool, float, int)
+
+
+def is_definition(name: Any, value: Any) -> bool:
+    """Whether `def`, `class` or `import` would have bound `value` to `name`."""
+    return callable(value) and getattr(value, "__name__", None) == name
+
+
+def is_local_member(value: Any) -> bool:
+    return packages.is_local_package(str(value.__module__).partition(".")[0])
+
+
+def is_own_function(value: Any) -> bool:
+    """Whether it is from the user's script or modules, and so from no package."""
+    if type(value) is not FunctionType or is_local_member(value):
+        return False
+    module_name = value.__globals__.get("__name__", "")
+    if module_name not in sys.modules or packages.is_local_package(module_name.partition(".")[0]):
+        return False
+    return not (is_library(module_name) or packages.find_distribution(module_name))
+
+
+def apply_setting(current: Any, setting: Any) -> Any:
+    """Runs in the sandbox. `setting` is `(value,)` or `(kind, member_settings, is_complete)`.
+
+    An object is updated in place, since a default argument may refer to it.
+    """
+    if len(setting) == 1:
+        return setting[0]
+    kind, member_settings, is_complete = setting
+    if kind is type:
+        for name, item in member_settings.items():
+            setattr(current, name, apply_setting(vars(current).get(name), item))
+        return current
+    if type(current) is not kind:
+        if not is_complete:
+            return current
+        current = kind.__new__(kind)
+    members = current if kind is dict else vars(current)
+    for name, item in member_settings.items():
+        members[name] = apply_setting(members.get(name), item)
+    return current
+
+
+class Script(NamedTuple):
+    text: str
+    # The packages that it imports, for `packages.load_packages`.
+    package_names: set[str]
+
+
 class ScriptWriter:
-    def __init__(self) -> None:
+    """With `mounts_installed`, it names the members of installed packages instead of copying."""
+
+    def __init__(self, mounts_installed: bool = False) -> None:
+        self._mounts_installed = mounts_installed
+        self.package_names: set[str] = set()
         self.statements: list[str] = []
         # The variable of each value that has one, and the value, which keeps its `id` in use.
         self._variables: dict[object, tuple[str, Any]] = {}
         # The names through which the current value was reached.
         self.path: list[str] = []
 
-    def _declare_variable(self, key: object, value: Any, expression: str) -> str:
+    def _import_package(self, module_name: str) -> bool:
+        """Whether the module is in a mounted package, which the script then needs."""
+        if is_library(module_name):
+            return False
+        if name := packages.find_package(module_name, self._mounts_installed):
+            self.package_names.add(name)
+        return name is not None
+
+    def _is_own_module(self, value: Any) -> bool:
+        return isinstance(value, ModuleType) and not self._can_import(value.__name__)
+
+    def _can_import(self, module_name: str) -> bool:
+        return is_library(module_name) or self._import_package(module_name)
+
+    def _find_package_name(self, value: Any) -> str | None:
+        """An expression for a function or class that a mounted package exports."""
+        module_name = getattr(value, "__module__", None)
+        name = getattr(value, "__qualname__", None) or getattr(value, "__name__", None)
+        if not (isinstance(module_name, str) and isinstance(name, str)):
+            return None
+        member = sys.modules.get(module_name)
+        for part in name.split("."):
+            member = getattr(member, part, None)
+        if member is not value or not self._import_package(module_name):
+            return None
+        # The C module of cftime has no substitute.
+        return f"import_module({module_name.removesuffix('._cftime')!r}).{name}"
+
+    def find_variable(self, value: Any) -> str | None:
+        return self._variables[id(value)][0] if id(value) in self._variables else None
+
+    def restore_settings(self) -> None:
+        """Copies the variables of local packages, and others' `OPTIONS`."""
+        local_names = {item.name for item in packages.load_packages(self.package_names)}
+        local_names = set(filter(packages.is_local_package, local_names))
+        for module_name, module in sorted(sys.modules.items()):
+            package = module_name.partition(".")[0]
+            target = f"vars(import_module({module_name!r}))"
+            members = getattr(module, "__dict__", {})
+            if package in local_names:
+                if variables := self._describe_members(members, module_name, ()):
+                    function = self.encode_value(apply_setting)
+                    setting = self.encode_value((dict, variables, True))
+                    self.statements.append(f"{function}({target}, {setting})")
+            elif package in self.package_names and type(members.get("OPTIONS")) is dict:
+                options = {key: x for key, x in members["OPTIONS"].items() if is_plain_data(x)}
+                if options:
+                    encoded_options = self.encode_value(options)
+                    self.statements.append(f"{target}['OPTIONS'].update({encoded_options})")
+
+    def assign_variable(
+        self, path: package_state.VariablePath, variable: package_state.Variable | None
+    ) -> None:
+        self.path = [name.strip("'") for name in path]
+        if variable is None:
+            raise CaptureError("it was deleted, or its module was edited and not reloaded")
+        self.statements.append(f"{variable.target} = {self.encode_value(variable.value)}")
+        self.path = []
+
+    def restore_stale_variables(self) -> None:
+        """Copies local packages' variables that `restore_settings` leaves stale, or fails."""
+        local_packages = packages.load_packages(self.package_names)
+        local_packages = [item for item in local_packages if packages.is_local_package(item.name)]
+        if not local_packages:
+            return
+        # Its script lacks the function, so one comparison serves all functions.
+        settings = ScriptWriter(self._mounts_installed)
+        settings.package_names.update(self.package_names)
+        settings.restore_settings()
+        stale = package_state.find_stale_variables(settings.join_statements(), local_packages)
+        for path, variable in stale.items():
+            self.assign_variable(path, variable)
+            settings.assign_variable(path, variable)
+        for path in package_state.find_stale_variables(settings.join_statements(), local_packages):
+            self.path = [name.strip("'") for name in path]
+            raise CaptureError(
+                "it differs from its value after the import, and cannot be copied; "
+                "set it in the package's source, or pass the value as an argument; "
+                "if its module was edited, reload that"
+            )
+
+    def join_statements(self, *last_statements: str) -> str:
+        return "\n".join([PRELUDE + MODULE_PRELUDE, *self.statements, *last_statements])
+
+    def _describe_members(
+        self, members: Any, module_name: str, parent_ids: tuple[int, ...]
+    ) -> dict[Any, Any]:
+        """The settings among `members`. Without `parent_ids`, they are a module's variables."""
+        settings = {}
+        for name, value in list(members.items()):
+            if not is_plain_data(name) or str(name).startswith("__") or id(value) in parent_ids:
+                continue
+            setting = None
+            if parent_ids or is_own_function(value) or not is_definition(name, value):
+                setting = self._describe_setting(value, module_name, (*parent_ids, id(value)))
+            elif type(value) in (type, abc.ABCMeta) and value.__module__ == module_name:
+                attributes = {key: x for key, x in vars(value).items() if not is_definition(key, x)}
+                attributes = self._describe_members(attributes, module_name, (id(value),))
+                setting = (type, attributes, True) if attributes else None
+            if setting is not None:
+                settings[name] = setting
+        return settings
+
+    def _describe_setting(self, value: Any, module_name: str, parent_ids: tuple[int, ...]) -> Any:
+        """An argument for `apply_setting`, or `None` to keep the value that the import creates."""
+        kind: Any = type(value)
+        if is_plain_data(value) or is_own_function(value):
+            return (value,)
+        if callable(value) and (find_library_name(value) or self._find_package_name(value)):
+            return (value,)
+        if kind is not dict and not (is_local_member(kind) and self._find_package_name(kind)):
+            return None
+        if isinstance(value, enum.Enum):
+            return (value,)
+        # Any other base class in C has state outside `__dict__`.
+        if kind is not dict and (kind.__new__ is not object.__new__ or not kind.__dictoffset__):
+            return None
+        members = value if kind is dict else vars(value)
+        settings = self._describe_members(members, module_name, parent_ids)
+        return kind, settings, len(settings) == len(members)
+
+    def declare_variable(self, key: object, value: Any, expression: str) -> str:
         name = f"value_{len(self._variables)}"
         self._variables[key] = (name, value)
         self.statements.append(f"{name} = {expression}")
         return name
 
+    def _import_submodules(self, package: ModuleType, attribute_names: Sequence[str]) -> None:
+        """`package.module` is defined only after that module was imported."""
+        for name in attribute_names:
+            if module := sys.modules.get(f"{package.__name__}.{name}"):
+                self.statements.append(f"import_module({module.__name__!r})")
+                self._import_submodules(module, attribute_names)
+
     def _encode_members(self, members: dict[str, Any], attribute_names: Sequence[str]) -> str:
         items = []
         for name, value in members.items():
             self.path.append(name)
+            if isinstance(value, ModuleType) and self._import_package(value.__name__):
+                self._import_submodules(value, attribute_names)
             expression = (
                 self._encode_module(value, attribute_names)
-                if is_own_module(value)
+                if self._is_own_module(value)
                 else self.encode_value(value)
             )
             items.append(f"{name!r}: {expression}")
@@ -157,16 +352,19 @@ class ScriptWriter:
         if key not in self._variables:
             members = {name: vars(module)[name] for name in attribute_names if name in vars(module)}
             absent_names = tuple(name for name in attribute_names if not hasattr(module, name))
-            target = self._declare_variable((key, "members"), module, "{}")
-            self._declare_variable(key, module, f"create_module({target}, {absent_names!r})")
+            target = self.declare_variable((key, "members"), module, "{}")
+            self.declare_variable(key, module, f"create_module({target}, {absent_names!r})")
             encoded_members = self._encode_members(members, attribute_names)
             self.statements.append(f"{target}.update({encoded_members})")
         return self._variables[key][0]
 
     def _encode_function(self, function: FunctionType) -> str:
         source = read_source(function)
-        if own_modules := [name for name in source.imported_modules if not is_library(name)]:
-            raise CaptureError(f"it imports {own_modules[0]!r} in its body; import it outside")
+        module_name = function.__globals__.get("__name__", "")
+        is_in_package = self._import_package(module_name)
+        for name in source.imported_modules:
+            if not (is_in_package if name.startswith(".") else self._can_import(name)):
+                raise CaptureError(f"it imports {name!r} in its body; import it outside")
         cells = dict(zip(function.__code__.co_freevars, function.__closure__ or (), strict=True))
         members = {}
         for name in source.outer_names:
@@ -175,12 +373,12 @@ class ScriptWriter:
                     members[name] = cells[name].cell_contents
                 except ValueError:
                     raise CaptureError(f"its variable {name!r} has no value yet") from None
-            elif name in function.__globals__:
+            elif name in function.__globals__ and not is_in_package:
                 members[name] = function.__globals__[name]
-            elif name in DYNAMIC_BUILTINS:
+            elif name in DYNAMIC_BUILTINS and not is_in_package:
                 raise CaptureError(f"it calls {name}, so its source does not show what it uses")
         for name, value in members.items():
-            if name in source.reflected_names and is_own_module(value):
+            if name in source.reflected_names and self._is_own_module(value):
                 raise CaptureError(
                     f"it lists or assigns the attributes of the module {name!r}; "
                     f"read each as {name}.NAME, and pass other values as arguments"
@@ -190,7 +388,11 @@ class ScriptWriter:
         is_adapter = function.__globals__.get("__package__") == __package__
         compiler = "builtins.compile" if is_adapter else "compile"
         definition = f"define_function({source.text!r}, {file_name!r}, {compiler})"
-        variable = self._declare_variable(id(function), function, definition)
+        variable = self.declare_variable(id(function), function, definition)
+        if is_in_package:
+            self.statements.append(
+                f"{variable}.__globals__.update(vars(import_module({module_name!r})))"
+            )
         if function.__name__ != function.__code__.co_name:
             self.statements.append(f"{variable}.__name__ = {function.__name__!a}")
         for field, values in [("__globals__", members), ("__dict__", vars(function))]:
@@ -202,7 +404,7 @@ class ScriptWriter:
                 self.statements.append(f"{variable}.{field} = {self.encode_value(defaults)}")
         return variable
 
-    def _encode_call(self, name: str, *arguments: Any) -> str:
+    def encode_call(self, name: str, *arguments: Any) -> str:
         return f"{name}({', '.join(map(self.encode_value, arguments))})"
 
     def _encode_array(self, array: Any) -> str:
@@ -215,18 +417,18 @@ class ScriptWriter:
         if np.isfortran(array):
             return f"{self._encode_array(array.T)}.T"
         text = base64.b64encode(array.tobytes())
-        return self._encode_call("decode_array", text, array.dtype.str, array.shape)
+        return self.encode_call("decode_array", text, array.dtype.str, array.shape)
 
     def _encode_mutable(self, value: Any) -> str | None:
         kind = type(value)
         if kind is list:
             return f"[{', '.join(map(self.encode_value, value))}]"
         if kind is dict:
-            return self._encode_call("dict", tuple(value.items()))
+            return self.encode_call("dict", tuple(value.items()))
         if kind in (set, frozenset):
             # The order of a set, and so of any declarations, differs between processes.
-            items = sorted(value, key=lambda item: write_script(item, "set element"))
-            return self._encode_call(kind.__name__, tuple(items))
+            items = sorted(value, key=lambda item: capture_value(item, "set element", False).text)
+            return self.encode_call(kind.__name__, tuple(items))
         if kind is np.ndarray:
             return self._encode_array(value)
         if kind is SimpleNamespace:
@@ -243,12 +445,12 @@ class ScriptWriter:
                 value.cache,
                 value.signature,
             )
-            return self._encode_call("numpy.vectorize", *fields)
+            return self.encode_call("numpy.vectorize", *fields)
         if kind in (xr.Variable, xr.IndexVariable):
-            return self._encode_call("xarray.Variable", value.dims, value.data, value.attrs)
+            return self.encode_call("xarray.Variable", value.dims, value.data, value.attrs)
         if kind is xr.DataArray:
             fields = (value.data, dict(value.coords.variables), value.dims, value.name, value.attrs)  # type: ignore[assignment]
-            return self._encode_call("xarray.DataArray", *fields)
+            return self.encode_call("xarray.DataArray", *fields)
         return None
 
     def restore_shared_memory(self) -> None:
@@ -282,11 +484,11 @@ class ScriptWriter:
         if kind is float:
             return repr(value) if math.isfinite(value) else f"float('{value}')"
         if kind is complex:
-            return self._encode_call("complex", value.real, value.imag)
+            return self.encode_call("complex", value.real, value.imag)
         if kind is tuple:
             return f"({''.join(f'{self.encode_value(item)}, ' for item in value)})"
         if kind is slice:
-            return self._encode_call("slice", value.start, value.stop, value.step)
+            return self.encode_call("slice", value.start, value.stop, value.step)
         if kind in (datetime.date, datetime.timedelta) or (
             kind is datetime.datetime and value.tzinfo is None
         ):
@@ -294,34 +496,60 @@ class ScriptWriter:
         if isinstance(value, np.generic):
             return f"{self._encode_array(np.asarray(value))}[()]"
         if isinstance(value, np.dtype) and value.kind != "V":
-            return self._encode_call("numpy.dtype", value.str)
-        if isinstance(value, ModuleType) and is_library(value.__name__):
-            return self._encode_call("import_module", value.__name__)
+            return self.encode_call("numpy.dtype", value.str)
+        if isinstance(value, ModuleType) and self._can_import(value.__name__):
+            return self.encode_call("import_module", value.__name__)
         if isinstance(value, LazyArray):
             raise CaptureError("it is a lazy array; pass it as an argument, or compute it first")
         if (expression := self._encode_mutable(value)) is not None:
             # A function in the value may have named the value, which then has a variable already.
             if id(value) in self._variables:
                 return self._variables[id(value)][0]
-            return self._declare_variable(id(value), value, expression)
-        if callable(value) and (expression := find_library_name(value)):
+            return self.declare_variable(id(value), value, expression)
+        if callable(value) and (
+            expression := find_library_name(value) or self._find_package_name(value)
+        ):
             return expression
         if kind is FunctionType:
             return self._encode_function(value)
-        description = "a class" if isinstance(value, type) else f"of type {kind.__qualname__}"
-        raise CaptureError(
-            f"it is {description}; use functions, numbers, strings, containers and NumPy arrays"
-        )
+        if kind is MethodType and getattr(value.__self__, value.__name__, None) == value:
+            return f"{self.encode_value(value.__self__)}.{value.__name__}"
+        if call := objects.describe_library_object(value):
+            expression = self.encode_call(self.encode_value(call[0]), *call[1:])
+            return self.find_variable(value) or self.declare_variable(id(value), value, expression)
+        module_name = (value if isinstance(value, type) else kind).__module__
+        if is_library(module_name):
+            description = "a class" if isinstance(value, type) else f"of type {kind.__qualname__}"
+            raise CaptureError(f"it is {description}, which docs/functions.md does not list")
+        if not isinstance(value, type):
+            return objects.encode_instance(self, value)
+        if packages.find_distribution(module_name) and "<locals>" not in value.__qualname__:
+            raise CaptureError(f"its package {module_name.partition('.')[0]} cannot be mounted")
+        return objects.encode_class(self, value)
+
+
+def capture_value(value: Any, name: str, checks_packages: bool = True) -> Script:
+    """A script that sets the variable `root` to a copy of `value`. `name` is for errors.
+
+    Importing a package can take seconds in each step, so its functions are copied if possible.
+    """
+    for mounts_installed in (False, True):
+        writer = ScriptWriter(mounts_installed)
+        try:
+            expression = writer.encode_value(value)
+            if writer.package_names:
+                writer.restore_settings()
+                if checks_packages:
+                    writer.restore_stale_variables()
+            break
+        except (CaptureError, RecursionError) as error:
+            reason = "it contains itself" if isinstance(error, RecursionError) else str(error)
+            subject = " -> ".join([name, *writer.path[:20]])
+    else:
+        raise UnsupportedOperationError(f"cannot capture {subject}: {reason}")
+    writer.restore_shared_memory()
+    return Script(writer.join_statements(f"root = {expression}\n"), writer.package_names)
 
 
 def write_script(value: Any, name: str) -> str:
-    """A script that sets the variable `root` to a copy of `value`. `name` is for errors."""
-    writer = ScriptWriter()
-    try:
-        expression = writer.encode_value(value)
-    except (CaptureError, RecursionError) as error:
-        reason = "it contains itself" if isinstance(error, RecursionError) else str(error)
-        subject = " -> ".join([name, *writer.path[:20]])
-        raise UnsupportedOperationError(f"cannot capture {subject}: {reason}") from None
-    writer.restore_shared_memory()
-    return "\n".join([PRELUDE + MODULE_PRELUDE, *writer.statements, f"root = {expression}\n"])
+    return capture_value(value, name).text

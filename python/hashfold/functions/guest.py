@@ -1,6 +1,5 @@
 """Functions that run in the sandbox, captured like a user's. Any edit changes users' hashes."""
 
-import dataclasses
 import json
 from collections.abc import Callable, Sequence
 from typing import Any
@@ -42,21 +41,29 @@ def call_gufunc(
     return [results] if output_count == 1 else results
 
 
-def call_with_dates(function: Callable[..., Any], calendars: dict[int, str], *arrays: Any) -> Any:
-    """Decodes the arrays at the keys of `calendars`, which `mapping.encode_dates` wrote.
+def rank_values(values: Any, axis: int) -> Any:
+    """As bottleneck's `nanrankdata`. NaN is sorted last, so it changes no other rank."""
+    import scipy.stats
 
-    The runtime lacks cftime. Numbers or text in its place would silently change the units of a
-    derivative or the meaning of a slice, whereas arithmetic on these objects raises an error.
-    """
-    fields = ["year", "month", "day", "hour", "minute", "second", "microsecond", "calendar"]
-    date_type = dataclasses.make_dataclass("ModelDate", fields, frozen=True, order=True)
+    ranks = scipy.stats.rankdata(np.searchsorted(np.unique(values), values), axis=axis)
+    return np.where(values == values, ranks, np.nan)
+
+
+def call_with_dates(function: Callable[..., Any], calendars: dict[int, str], *arrays: Any) -> Any:
+    """Decodes the arrays at the keys of `calendars`, which `gufuncs.encode_dates` wrote."""
+    import cftime
+
+    date_types: dict[str, Any] = {
+        calendar: type(cftime.num2date(0, "days since 2000-01-01", calendar))
+        for calendar in calendars.values()
+    }
 
     def decode_date(number: int, calendar: str) -> Any:
         values = []
         for base in reversed(DATE_FIELD_BASES):
             number, value = divmod(number, base)
             values.append(value)
-        return date_type(number, *reversed(values), calendar)
+        return date_types[calendar](number, *reversed(values))
 
     arguments = list(arrays)
     for index, calendar in calendars.items():

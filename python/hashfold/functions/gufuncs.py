@@ -7,21 +7,26 @@ are the *loop* dimensions.
 import functools
 import math
 import re
+import sys
 from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
+import cftime
 import numpy as np
 from numpy.typing import NDArray
 
-from hashfold.arrays import blocks, rechunking
 from hashfold.arrays.array import IMPLEMENTATIONS, LazyArray, refuse_operation
-from hashfold.arrays.calls import Call, CallResult, Layout, Procedure
-from hashfold.arrays.expressions import Expression
-from hashfold.arrays.substitutes import find_substitute
+from hashfold.arrays.compat.substitutes import find_substitute
+from hashfold.arrays.expressions import blocks, rechunking
+from hashfold.arrays.expressions.calls import Call, CallResult, Layout, Procedure
+from hashfold.arrays.expressions.nodes import Elementwise, Expression
 from hashfold.errors import InvalidInputError
 from hashfold.functions import checks, guest
 from hashfold.functions.capture import is_extended_precision
 from hashfold.functions.procedures import PythonFunction, WasmFunction, get_function_name
+
+# What xarray's `rank` applies. The runtime lacks bottleneck.
+RANKING_FUNCTIONS = [("bottleneck.nonreduce_axis", name) for name in ("nanrankdata", "rankdata")]
 
 
 def parse_signature(signature: str) -> list[list[list[str]]]:
@@ -30,6 +35,24 @@ def parse_signature(signature: str) -> list[list[list[str]]]:
         [re.findall(r"\w+", term) for term in re.findall(r"\(.*?\)", side)]
         for side in signature.split("->")
     ]
+
+
+def encode_dates(dates: NDArray[Any]) -> NDArray[np.int64]:
+    def encode_date(date: Any) -> int:
+        number = int(date.year)
+        values = (date.month, date.day, date.hour, date.minute, date.second, date.microsecond)
+        for base, value in zip(guest.DATE_FIELD_BASES, values, strict=True):
+            number = number * base + value
+        return number
+
+    return np.array(list(map(encode_date, dates.flat)), np.int64).reshape(dates.shape)
+
+
+def find_calendar(values: NDArray[Any]) -> str | None:
+    """`None` unless all values are dates of one model calendar."""
+    items = values.flat if values.dtype.kind == "O" else ()
+    calendars = {item.calendar if isinstance(item, cftime.datetime) else None for item in items}
+    return calendars.pop() if len(calendars) == 1 else None
 
 
 def copy_operand(value: Any) -> NDArray[Any]:
@@ -44,7 +67,7 @@ def copy_operand(value: Any) -> NDArray[Any]:
     if array.dtype.kind not in "biufcmMSU":
         refuse_operation(
             f"A function of an array of dtype {array.dtype}",
-            "Convert objects, such as the times of a model calendar, to numbers, or drop them. ",
+            "Convert objects to numbers, or drop them. ",
         )
     return array
 
@@ -133,6 +156,24 @@ def create_call(
     )
 
 
+def find_special_function(ufunc: np.ufunc) -> Callable[..., Any] | None:
+    """An implementation of a ufunc of `scipy.special`. Most run as Python functions."""
+    if getattr(sys.modules.get("scipy.special"), ufunc.__name__, None) is not ufunc:
+        return None
+
+    def apply_function(*operands: Any) -> Any:
+        samples = (np.ones(0, x.dtype) if isinstance(x, LazyArray) else x for x in operands)
+        results = ufunc(*(x.ravel()[:0] if isinstance(x, np.ndarray) else x for x in samples))
+        dtypes = [item.dtype for item in (results if ufunc.nout > 1 else [results])]
+        if ufunc.__name__ in ("erf", "erfc"):
+            result = Elementwise(ufunc.__name__, [operands[0].expression], np.dtype(np.float64))
+            return LazyArray(result).astype(dtypes[0])
+        signature = "->".join(",".join(["()"] * count) for count in (ufunc.nin, ufunc.nout))
+        return apply_gufunc(ufunc, signature, operands, output_dtypes=dtypes)
+
+    return apply_function
+
+
 def apply_gufunc(
     function: Callable[..., Any],
     signature: str,
@@ -146,10 +187,13 @@ def apply_gufunc(
 ) -> Any:
     input_dims, output_dims = parse_signature(signature)
     bound = functools.partial(function)
-    if substitute := find_substitute(bound.func, len(input_dims[0])):
+    if substitute := find_substitute(bound, len(input_dims[0])):
         return substitute(*bound.args, *arguments, **bound.keywords)
     if isinstance(function, np.ufunc) and function in IMPLEMENTATIONS and output_dtypes is None:
         return function(*arguments)
+
+    if (getattr(bound.func, "__module__", None), get_function_name(bound)) in RANKING_FUNCTIONS:
+        function = functools.partial(guest.rank_values, *bound.args, **bound.keywords)
 
     is_module = isinstance(bound.func, WasmFunction)
     scalars = {
@@ -159,6 +203,10 @@ def apply_gufunc(
     }
     indexes = [index for index in range(len(arguments)) if index not in scalars]
     arrays = [arguments[index] for index in indexes]
+    calendars = {}
+    for index, item in enumerate(arrays):
+        if isinstance(item, np.ndarray) and not is_module and (calendar := find_calendar(item)):
+            calendars[index], arrays[index] = calendar, encode_dates(item)
     arrays = [item if isinstance(item, LazyArray) else copy_operand(item) for item in arrays]
     array_dims = [input_dims[index] for index in indexes]
     if output_dtypes is None and meta is not None:
@@ -175,7 +223,15 @@ def apply_gufunc(
         procedure = function
     else:
         name = get_function_name(function)
-        adapt = functools.partial(adapt_function, function, signature, scalars, bool(vectorize))
+
+        def adapt(dtypes: Any) -> Callable[..., Any]:
+            adapter = adapt_function(function, signature, scalars, bool(vectorize), dtypes)
+            return (
+                functools.partial(guest.call_with_dates, adapter, calendars)
+                if calendars
+                else adapter
+            )
+
         # What cannot be captured is refused before the function runs on this machine.
         procedure = PythonFunction(adapt(output_dtypes), name)
         if output_dtypes is None:

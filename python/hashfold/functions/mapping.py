@@ -4,17 +4,15 @@ import functools
 from collections.abc import Callable, Hashable, Mapping, Sequence
 from typing import Any
 
-import cftime
 import numpy as np
 import xarray as xr
-from numpy.typing import NDArray
 
-from hashfold.arrays import blocks
 from hashfold.arrays.array import LazyArray
-from hashfold.arrays.calls import Call, CallResult, Layout, Procedure
+from hashfold.arrays.expressions import blocks
+from hashfold.arrays.expressions.calls import Call, CallResult, Layout, Procedure
 from hashfold.errors import InvalidInputError
 from hashfold.functions import checks, guest
-from hashfold.functions.gufuncs import copy_operand
+from hashfold.functions.gufuncs import copy_operand, encode_dates, find_calendar
 from hashfold.functions.procedures import PythonFunction, WasmFunction, get_function_name
 
 Grid = dict[Hashable, blocks.Index]
@@ -30,24 +28,6 @@ def get_data_variables(item: Any) -> Variables:
     return (
         {None: item.variable} if isinstance(item, xr.DataArray) else dict(item.data_vars.variables)
     )
-
-
-def encode_dates(dates: NDArray[Any]) -> NDArray[np.int64]:
-    def encode_date(date: Any) -> int:
-        number = int(date.year)
-        values = (date.month, date.day, date.hour, date.minute, date.second, date.microsecond)
-        for base, value in zip(guest.DATE_FIELD_BASES, values, strict=True):
-            number = number * base + value
-        return number
-
-    return np.array(list(map(encode_date, dates.flat)), np.int64).reshape(dates.shape)
-
-
-def find_calendar(values: NDArray[Any]) -> str | None:
-    """`None` unless all values are dates of one model calendar."""
-    items = values.flat if values.dtype.kind == "O" else ()
-    calendars = {item.calendar if isinstance(item, cftime.datetime) else None for item in items}
-    return calendars.pop() if len(calendars) == 1 else None
 
 
 def find_grid(objects: Sequence[Any]) -> Grid:

@@ -6,11 +6,12 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any, NoReturn
 
-from hashfold.arrays.calls import Invocation
+from hashfold.arrays.expressions.calls import Invocation
 from hashfold.errors import InvalidInputError
-from hashfold.functions import guest, numeric_checks, runtime
-from hashfold.functions.capture import write_script
+from hashfold.functions import guest, numeric_checks, packages, runtime
+from hashfold.functions.capture import capture_value
 from hashfold.graph import Graph, Node, StrPath
+from hashfold.options import get_limits
 
 
 def get_function_name(function: Any) -> str:
@@ -26,8 +27,12 @@ class PythonFunction:
 
     def __init__(self, function: Callable[..., Any], name: str) -> None:
         self.name = name
-        script = write_script(functools.partial(guest.run_invocation, function), name)
-        self._script = numeric_checks.write_checked_script(script).encode()
+        self.function = function
+        script = capture_value(functools.partial(guest.run_invocation, function), name)
+        self._packages = packages.load_packages(script.package_names)
+        prologue = packages.PROLOGUE if self._packages else ""
+        self._script = numeric_checks.write_checked_script(prologue + script.text).encode()
+        self._limits = get_limits()
         self._add_script = functools.lru_cache(maxsize=1)(Graph.add_bytes)
 
     def add_step(self, graph: Graph, invocation: Invocation) -> Node:
@@ -43,7 +48,8 @@ class PythonFunction:
         step = graph.add_step(
             nodes[runtime.INTERPRETER.name],
             inputs,
-            mounts=runtime.mount_libraries(nodes),
+            mounts=runtime.mount_libraries(nodes) | packages.mount_packages(graph, self._packages),
+            limits=get_limits() | self._limits,
             result="directory",
             name=f"call of {invocation.name}",
         )
@@ -66,6 +72,7 @@ class WasmFunction:
         self.name = Path(path).name
         self._module = Path(path).read_bytes()
         self._args = list(args)
+        self._limits = get_limits()
         self._add_module = functools.lru_cache(maxsize=1)(Graph.add_bytes)
 
     def __call__(self, *_: Any, **__: Any) -> NoReturn:
@@ -81,5 +88,10 @@ class WasmFunction:
                 environment[f"{role}_{index}_SHAPE"] = ",".join(map(str, shape))
         module = self._add_module(graph, self._module)
         return graph.add_step(
-            module, invocation.inputs, args=self._args, env=environment, name=invocation.name
+            module,
+            invocation.inputs,
+            args=self._args,
+            env=environment,
+            limits=get_limits() | self._limits,
+            name=invocation.name,
         )

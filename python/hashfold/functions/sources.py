@@ -31,6 +31,9 @@ class Source(NamedTuple):
     reflected_names: set[str]
 
 
+_sources: dict[tuple[CodeType, str, str], Source] = {}
+
+
 def read_file(function: FunctionType) -> str:
     file_name = function.__code__.co_filename
     if file_name == "<string>" and sys.argv[0] == "-c":
@@ -103,7 +106,30 @@ def list_outer_names(table: symtable.SymbolTable) -> Iterator[str]:
         yield from list_outer_names(child)
 
 
+def resolve_class_scope(definition: Definition, code: CodeType) -> None:
+    """Spells out what the class statement of a method implies: `super` and private names."""
+    *scopes, _ = code.co_qualname.split(".")
+    pairs = zip(scopes, [*scopes[1:], ""], strict=False)
+    class_names = [name for name, inner in pairs if "<" not in name + inner]
+    for node in ast.walk(definition) if class_names else ():
+        match node:
+            case ast.Call(ast.Name("super"), []):
+                parameter = [*definition.args.posonlyargs, *definition.args.args][0]
+                node.args = [ast.Name(name, ast.Load()) for name in ("__class__", parameter.arg)]
+            case ast.Attribute(attr=name) if name.startswith("__") and not name.endswith("__"):
+                node.attr = f"_{class_names[-1].lstrip('_')}{name}"
+
+
 def read_source(function: FunctionType) -> Source:
+    """A library may apply one function to each of many groups, and parsing takes milliseconds."""
+    code = function.__code__
+    key = (code, code.co_filename, code.co_qualname)
+    if key not in _sources:
+        _sources[key] = parse_source(function)
+    return _sources[key]
+
+
+def parse_source(function: FunctionType) -> Source:
     try:
         definition = copy.deepcopy(find_definition(function))
     except CaptureError:
@@ -117,6 +143,7 @@ def read_source(function: FunctionType) -> Source:
     attribute_names: set[str] = set()
     modules: set[str] = set()
     reflected_names: set[str] = set()
+    resolve_class_scope(definition, function.__code__)
     for node in ast.walk(definition):
         match node:
             case (

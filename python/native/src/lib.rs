@@ -5,6 +5,9 @@
 
 mod commit;
 mod export;
+mod job_queries;
+mod refs;
+mod shares;
 mod storage;
 
 use bytes::Bytes;
@@ -12,7 +15,9 @@ use hashfold_client::api::{
     Answer, AnswerRecord, ErrorCode, JobOptions, JobReport, JobReportRecord,
 };
 use hashfold_client::graph_file::{GraphFile, Retention};
-use hashfold_client::{Client, ClientError, ClientOptions, ClusterDirectory, Progress};
+use hashfold_client::{
+    Client, ClientError, ClientOptions, ClusterDirectory, Progress, hash_paths, resolve_files,
+};
 use hashfold_model::{Graph, Hash, Kind};
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
@@ -32,6 +37,7 @@ pyo3::import_exception!(hashfold.errors, UnavailableError);
 pyo3::import_exception!(hashfold.errors, UnknownObjectsError);
 
 const KERNELS: &[u8] = include_bytes!("../../../procedures/modules/arrays.wasm");
+const EXTENDED_KERNELS: &[u8] = include_bytes!("../../../procedures/modules/arrays_extended.wasm");
 /// How often a blocked call reports progress and handles signals.
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -192,12 +198,17 @@ impl Connection {
         python: Python<'_>,
         graph: &UploadedGraph,
         waits_for_end: bool,
-        options: (bool, Option<u64>, Option<std::time::Duration>, Option<String>),
+        options: (bool, Option<u64>, Option<std::time::Duration>, Option<String>, String),
+        attachments: Vec<PathBuf>,
         on_progress: Option<Bound<'_, PyAny>>,
     ) -> PyResult<EncodedReport> {
-        let (execute_twice, budget, expire_after, label) = options;
-        let options = JobOptions { execute_twice, budget, expire_after, label };
+        let (execute_twice, budget, expire_after, label, priority) = options;
+        let priority =
+            priority.parse().map_err(pyo3::exceptions::PyValueError::new_err::<String>)?;
         self.run_request(python, on_progress, async |client| {
+            let attachments = client.store_attachments(&attachments).await?;
+            let options =
+                JobOptions { execute_twice, budget, expire_after, label, priority, attachments };
             Ok(encode_report(match waits_for_end {
                 true => client.run_graph(&graph.graph, &options).await?,
                 false => JobReport {
@@ -209,9 +220,23 @@ impl Connection {
         })
     }
 
-    fn estimate_graph(&self, python: Python<'_>, graph: &UploadedGraph) -> PyResult<String> {
-        self.run_request(python, None, async |client| client.estimate_graph(&graph.graph).await)
-            .map(encode_json)
+    /// `sizes` are those of the `hash` lines that a submission would store.
+    fn estimate_graph(
+        &self,
+        python: Python<'_>,
+        graph_file: &[u8],
+        sizes: HashMap<String, u64>,
+    ) -> PyResult<String> {
+        let parse_entry = |(hash, size): (&String, &u64)| Ok((parse_identifier(hash)?, *size));
+        let sizes = sizes.iter().map(parse_entry).collect::<PyResult<_>>()?;
+        self.run_request(python, None, async |client| {
+            let mut file = GraphFile::parse(graph_file)?;
+            let paths: Vec<PathBuf> =
+                file.list_files().iter().map(|file| file.path.into()).collect();
+            let (_, objects) = resolve_files(&mut file, hash_paths(&paths, &|_| {}))?;
+            client.estimate_graph(&file.into_graph(Retention::Outputs)?, &objects, &sizes).await
+        })
+        .map(encode_json)
     }
 
     fn wait_for_report(
@@ -352,6 +377,7 @@ fn hash_file(python: Python<'_>, path: PathBuf) -> PyResult<String> {
 
 #[pymodule]
 fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
+    module.add("EXTENDED_KERNELS", PyBytes::new(module.py(), EXTENDED_KERNELS))?;
     module.add("KERNELS", PyBytes::new(module.py(), KERNELS))?;
     module.add("PENDING_NAME_PREFIX", hashfold_client::api::PENDING_NAME_PREFIX)?;
     module.add("CLAIM_DIRECTORY", hashfold_client::CLAIM_DIRECTORY)?;
@@ -360,6 +386,9 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<Connection>()?;
     module.add_class::<storage::BucketConnection>()?;
     module.add_class::<storage::TreeConnection>()?;
+    module.add_class::<refs::RefConnection>()?;
+    module.add_class::<shares::ShareConnection>()?;
+    module.add_class::<job_queries::JobQueryConnection>()?;
     module.add_class::<UploadedGraph>()?;
     module.add_function(wrap_pyfunction!(hash_file, module)?)?;
     module.add_function(wrap_pyfunction!(hash_blob, module)?)

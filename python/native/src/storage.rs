@@ -1,4 +1,4 @@
-//! Bindings for the file systems of `hashfold.arrays.file_systems`.
+//! Bindings for the file systems of `hashfold.arrays.input.file_systems`.
 
 use crate::{Connection, InvalidInputError, parse_identifier};
 use hashfold_client::Download;

@@ -2,8 +2,8 @@
 
 use crate::harness::{Cluster, Process, TENANT, TOKEN, create_cover_request};
 use futures::future::join_all;
-use hashfold_archive::{CoverJob, PauseGuard, Priority};
-use hashfold_model::{ClusterView, Hash, Location, NodeIndex, Object};
+use hashfold_archive::{ArchiveError, CoverJob, PauseGuard, Priority};
+use hashfold_model::{ClusterView, Hash, JobId, Location, NodeIndex, Object};
 use hashfold_transport::{TrafficCounts, simulated::Conditions};
 use rand::RngExt;
 use std::collections::{BTreeMap, BTreeSet};
@@ -158,7 +158,7 @@ async fn each_of_196_nodes_has_few_peers_in_every_phase() {
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "takes minutes and 23 GB; prints the figures of docs/scaling.md"]
+#[ignore = "takes minutes and 23 GB; prints the figures of journal/earlier-scaling.md"]
 async fn each_of_1000_nodes_has_few_peers_in_every_phase() {
     check_load_of_every_phase(1000).await;
 }
@@ -309,4 +309,60 @@ async fn a_packer_with_more_memory_creates_larger_packs_and_sends_them_directly(
     cluster.assert_restorable(&protection.coverage, &[blob]).await;
     let counts = cluster.processes.values().map(|p| p.archive.get_restoration_counts());
     assert_eq!(counts.map(|counts| counts.decoding_count).sum::<u64>(), 1);
+}
+
+fn count_requests(cluster: &Cluster, method: u16) -> u64 {
+    let counts = cluster.processes.values().flat_map(|p| p.transport.list_method_counts());
+    counts.filter(|counts| counts.method == method).map(|counts| counts.request_count).sum()
+}
+
+fn create_job_request(objects: &[Object], job: JobId) -> CoverJob {
+    let mut request = create_cover_request(objects, Priority::Awaited);
+    request.options.job = Some(job);
+    CoverJob { hashes: list_hashes(objects), ..request }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_messages_for_a_job_of_tiny_inputs_are_linear_in_the_node_count() {
+    const STORE_FRAGMENT: u16 = 300;
+    const WRITE_HINTS: u16 = 313;
+    const READ_HINTS: u16 = 314;
+    let mut cluster = Cluster::start(99, 0).await;
+    let objects = cluster.upload_tree(&[8000; 4000]).await.split_off(1);
+    let archive = cluster.get_client().archive.clone();
+    let coverage = archive.cover_job(create_job_request(&objects, JobId([1; 16]))).await.unwrap();
+    let counts = [STORE_FRAGMENT, WRITE_HINTS, READ_HINTS].map(|m| count_requests(&cluster, m));
+    println!("{counts:?}");
+    // Both ends count a request. The inputs fill 11 packs with fragments of 64 KiB.
+    assert!(counts.iter().sum::<u64>() < 2 * 99 * 35, "counts = {counts:?}");
+
+    // Another job has other pools, but every packer knows the packs of its objects.
+    archive.cover_job(create_job_request(&objects, JobId([2; 16]))).await.unwrap();
+    assert!(count_requests(&cluster, STORE_FRAGMENT) - counts[0] <= 2 * 99);
+    cluster.destroy_minority();
+    cluster.wait_for_voter_count(99).await;
+    cluster.assert_restorable(&coverage, &objects).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn packers_whose_pool_fails_pack_their_shares_themselves() {
+    const PACK_IN_POOL: u16 = 315;
+    let mut cluster = Cluster::start(72, 0).await;
+    let objects = cluster.upload_tree(&[1000; 40]).await.split_off(1);
+    (0..72).for_each(|node| cluster.network.block_method(node, PACK_IN_POOL));
+    let request = create_job_request(&objects, JobId([1; 16]));
+    let coverage = cluster.get_client().archive.cover_job(request).await.unwrap();
+    cluster.assert_restorable(&coverage, &objects).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_coverage_of_many_tiny_inputs_is_deferred_after_a_sample() {
+    const PACK_OBJECTS: u16 = 310;
+    let mut cluster = Cluster::start(7, 0).await;
+    let objects = cluster.upload_tree(&[8; 30_000]).await.split_off(1);
+    let mut request = create_job_request(&objects, JobId([1; 16]));
+    request.options.is_deferrable = true;
+    let result = cluster.get_client().archive.cover_job(request).await;
+    assert!(matches!(result, Err(ArchiveError::Deferred(_))), "{:?}", result.map(drop));
+    assert!(count_requests(&cluster, PACK_OBJECTS) <= 2 * 15);
 }

@@ -3,8 +3,8 @@
 mod costs;
 mod harness;
 mod large;
+mod object_scan;
 mod resizing;
-mod survey;
 
 use harness::{
     Cluster, RETENTION, SCRUB_INTERVAL, TENANT, TOKEN, create_cover_request, wait_until,

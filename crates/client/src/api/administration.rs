@@ -90,22 +90,55 @@ pub struct TokenRecord {
     pub is_revoked: bool,
 }
 
-/// An absent quota is unlimited.
+/// An absent quota is unlimited. Only requests have `weight` and `monthly_credits`, because released
+/// clients refuse a reply with an unknown quota.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Quotas {
     pub storage_bytes: Option<u64>,
     pub unfinished_job_count: Option<u32>,
     pub queued_step_count: Option<u64>,
+    /// The tenant's share of the cluster relative to other tenants, from 1 to 1000. The default is 1.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub weight: Option<u32>,
+    /// The most that the jobs which are submitted in one calendar month, in UTC, pay together.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub monthly_credits: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct TenantRecord {
     pub name: String,
     pub quotas: Quotas,
+    /// The tenant's share of the cluster relative to other tenants.
+    pub weight: u32,
+    pub monthly_credits: Option<u64>,
     pub job_count: u64,
     /// The total over finished jobs, in credits.
     pub price: u64,
+    /// The total over the finished jobs that were submitted in this calendar month, in UTC.
+    pub current_month_price: u64,
+}
+
+/// Selects jobs by their time of submission, in milliseconds since the Unix epoch.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, utoipa::IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct UsagePeriod {
+    pub since_ms: Option<u64>,
+    /// The first time that is excluded.
+    pub until_ms: Option<u64>,
+}
+
+/// A tenant's finished jobs in a [`UsagePeriod`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct TenantUsage {
+    pub tenant: String,
+    pub job_count: u64,
+    pub execution_count: u64,
+    pub price: u64,
+    /// At the time of the request.
+    pub stored_bytes: u64,
 }
 
 /// Changes when a disk is added or replaced, or when another draining member is down. It does not

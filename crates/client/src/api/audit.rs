@@ -57,3 +57,47 @@ pub struct DifferenceRecord {
     /// `added`, `removed`, fields such as `args`, `procedure`, or mount paths.
     pub causes: Vec<String>,
 }
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum OutputChange {
+    Equal,
+    Changed,
+    Added,
+    Removed,
+    /// One of the jobs has no result for the output.
+    Unknown,
+}
+
+/// How an output of the second job differs from the first job's of that name.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct OutputComparison {
+    pub name: String,
+    pub change: OutputChange,
+    /// Up to five of the first differing steps on which it depends, each with its causes.
+    pub causes: Vec<String>,
+    /// Only for a changed array whose dimensions, type and common coordinates are the same.
+    pub values: Option<ValueChanges>,
+}
+
+/// The changes among the elements that both arrays have.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ValueChanges {
+    pub shapes: Vec<Vec<u32>>,
+    pub changed_count: u64,
+    /// The changed elements that are NaN in one of the arrays.
+    pub nan_change_count: u64,
+    /// The largest absolute difference among the others.
+    pub max_difference: f64,
+    /// For each dimension: its name, and the coordinates of the first and the last change.
+    pub ranges: Vec<ChangedRange>,
+    /// False if the request has reached its limit of bytes, so that the figures are lower bounds.
+    pub is_complete: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ChangedRange {
+    pub dimension: String,
+    pub first: String,
+    pub last: String,
+}

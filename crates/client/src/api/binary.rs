@@ -1,11 +1,19 @@
 //! The binary bodies of bulk requests.
+//!
+//! Postcard is positional, so released clients cannot decode a type that has gained a field or a
+//! variant. Add fields only within [`embedded_json`]. Any other change needs a new [`REPLY_VERSION`].
 
+use super::{Estimate, JobReport};
 use bytes::Bytes;
 use hashfold_model::{Hash, wire};
 use serde::{Serialize, de::DeserializeOwned};
 
 /// Selects a binary request body in `Content-Type`, and a binary response body in `Accept`.
 pub const MEDIA_TYPE: &str = "application/vnd.hashfold.binary";
+/// The request header with the newest reply version that the client decodes. The default is 1.
+pub const REPLY_VERSION_HEADER: &str = "hashfold-reply-version";
+/// Version 1 has [`encode_version_1_report`] and `Graph::encode_tables`.
+pub const REPLY_VERSION: u16 = 2;
 /// The most hashes in one lookup or object query.
 pub const MAX_HASH_COUNT: usize = 100_000;
 /// The modules of one request for their distribution.
@@ -18,6 +26,40 @@ pub fn encode_value<T: Serialize>(value: &T) -> Bytes {
 
 pub fn decode_value<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, String> {
     wire::decode_versioned(FORMAT_VERSION, bytes).map_err(|error| error.to_string())
+}
+
+/// Encodes `estimate` in the frozen layout of reply version 1.
+pub fn encode_version_1_estimate(estimate: &Estimate) -> Bytes {
+    encode_value(&(&estimate.steps, estimate.estimated_price, estimate.unpriced_step_count))
+}
+
+/// Encodes `report` in the frozen layout of reply version 1, whose status is positional.
+pub fn encode_version_1_report(report: &JobReport) -> Bytes {
+    let JobReport { status, outputs, small_results } = report;
+    encode_value(&(
+        (status.job, status.state, status.step_count, status.finished_step_count),
+        (status.execution_count, status.memo_hit_count, status.transferred_bytes),
+        (status.price, status.is_price_provisional, status.coordinator, status.submitted_at_ms),
+        (&status.waiting_for, status.is_released, status.finished_at_ms),
+        (&status.tenant, &status.label),
+        outputs,
+        small_results,
+    ))
+}
+
+/// Serializes a field as a string of JSON, whose reader ignores unknown keys.
+pub(super) mod embedded_json {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
+
+    pub fn serialize<S: Serializer>(value: &impl Serialize, output: S) -> Result<S::Ok, S::Error> {
+        output.serialize_str(&serde_json::to_string(value).map_err(ser::Error::custom)?)
+    }
+
+    pub fn deserialize<'de, T: de::DeserializeOwned, D: Deserializer<'de>>(
+        input: D,
+    ) -> Result<T, D::Error> {
+        serde_json::from_str(&String::deserialize(input)?).map_err(de::Error::custom)
+    }
 }
 
 /// Concatenates the hashes' bytes.

@@ -112,6 +112,8 @@ pub struct BucketIngestRequest {
     pub is_input: bool,
     /// As for `PUT /v1/objects`.
     pub epoch: Option<u64>,
+    /// The placement key of all `objects`. By default the receiving node is their first holder.
+    pub position: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize, ToSchema)]

@@ -1,9 +1,10 @@
 //! Bodies of the job, lookup and billing routes.
 
-pub use hashfold_model::{Answer, AnswerStatus};
+pub use hashfold_model::{Answer, AnswerStatus, JobState, Priority};
 use hashfold_model::{Hash, JobId, Kind, NodeIndex};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
+use utoipa::openapi::{Object, ObjectBuilder, Type};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct JobOptions {
@@ -15,6 +16,9 @@ pub struct JobOptions {
     pub expire_after: Option<std::time::Duration>,
     /// A name by which people find the job. It need not be unique.
     pub label: Option<String>,
+    pub priority: Priority,
+    /// From `Client::store_attachments`.
+    pub attachments: Option<Hash>,
 }
 
 /// Returns the reason if `label` cannot name a job.
@@ -32,31 +36,9 @@ pub fn validate_label(label: &str) -> Result<(), String> {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-pub enum JobState {
-    /// Not yet accepted.
-    Pending,
-    Running,
-    Succeeded,
-    Failed,
-    Cancelled,
-}
-
-impl JobState {
-    pub fn is_finished(self) -> bool {
-        !matches!(self, Self::Pending | Self::Running)
-    }
-
-    pub fn as_str(self) -> &'static str {
-        match self {
-            Self::Pending => "pending",
-            Self::Running => "running",
-            Self::Succeeded => "succeeded",
-            Self::Failed => "failed",
-            Self::Cancelled => "cancelled",
-        }
-    }
+fn create_state_schema() -> Object {
+    let names = JobState::ALL.map(JobState::as_str);
+    ObjectBuilder::new().schema_type(Type::String).enum_values(Some(names)).build()
 }
 
 /// What a request waits for.
@@ -71,7 +53,10 @@ pub enum Milestone {
 pub struct JobStatus {
     #[schema(value_type = String)]
     pub job: JobId,
+    #[schema(schema_with = create_state_schema)]
     pub state: JobState,
+    /// The job, or all of its outputs, survive the loss of any minority. A job may end without this.
+    pub is_accepted: bool,
     /// The number of procedure and select lines.
     pub step_count: u64,
     pub finished_step_count: u64,
@@ -94,6 +79,12 @@ pub struct JobStatus {
     pub finished_at_ms: Option<u64>,
     pub tenant: String,
     pub label: Option<String>,
+    /// `low`, `normal` or `high`.
+    #[schema(value_type = String)]
+    pub priority: Priority,
+    /// The tree of the files that the job carries, such as its script.
+    #[schema(value_type = Option<String>)]
+    pub attachments: Option<Hash>,
 }
 
 /// The JSON form of an [`Answer`].
@@ -146,6 +137,7 @@ impl<'a> From<&'a Answer> for AnswerRecord<'a> {
 /// [`JobReportRecord`] is its JSON form.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct JobReport {
+    #[serde(with = "super::binary::embedded_json")]
     pub status: JobStatus,
     /// In the order of the graph's labels. Empty until the job is finished.
     pub outputs: Vec<Answer>,
@@ -171,6 +163,8 @@ pub struct JobSummary<'a> {
     pub failed_output_count: u64,
     /// Up to 10 of those outputs which are the faults and then one for each distinct error.
     pub failures: Vec<AnswerRecord<'a>>,
+    /// The error of one failed step of a running or cancelled job, which has no outputs.
+    pub step_failure: Option<String>,
 }
 
 /// What a graph would cost if it were submitted now.
@@ -181,6 +175,13 @@ pub struct Estimate {
     pub estimated_price: u64,
     /// The steps that would execute and whose cost is unknown.
     pub unpriced_step_count: u64,
+    /// On an idle cluster, after the upload.
+    pub estimated_duration_ms: u64,
+    /// The sum of the sizes that the request gave for `missing_objects`.
+    pub upload_bytes: u64,
+    /// The graph's objects that the tenant has not stored.
+    #[schema(value_type = Vec<String>)]
+    pub missing_objects: Vec<Hash>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -4,20 +4,23 @@ use hashfold_model::NodeIndex;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-/// Slot time, summed over slots. Time that other jobs used counts as idle.
+/// Slot time, summed over slots.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct SlotTime {
     pub executing_us: u64,
     /// A slot was unused while a step waited for data.
     pub waiting_us: u64,
+    /// Other jobs used a slot while a step was runnable.
+    pub queued_us: u64,
     pub idle_us: u64,
 }
 
 impl SlotTime {
-    /// The rest of `capacity_us` is idle.
-    pub fn new(executing_us: u64, waiting_us: u64, capacity_us: u64) -> Self {
-        let idle_us = capacity_us.saturating_sub(executing_us + waiting_us);
-        Self { executing_us, waiting_us, idle_us }
+    /// The rest of `capacity_us` is idle. `queued_us` is sampled, so it is limited to that rest.
+    pub fn new(executing_us: u64, waiting_us: u64, queued_us: u64, capacity_us: u64) -> Self {
+        let remaining_us = capacity_us.saturating_sub(executing_us + waiting_us);
+        let queued_us = queued_us.min(remaining_us);
+        Self { executing_us, waiting_us, queued_us, idle_us: remaining_us - queued_us }
     }
 }
 
@@ -29,6 +32,9 @@ pub struct Timeline {
     pub planning_us: u64,
     /// 0 if the coordinator has not reported yet.
     pub duration_us: u64,
+    /// The length of the first part, of which a restart of the cluster has left no record. The totals
+    /// and the intervals omit it.
+    pub unknown_us: u64,
     #[serde(flatten)]
     pub totals: SlotTime,
     /// Consecutive, and at most 128.

@@ -69,6 +69,8 @@ pub struct ReleaseRecord {
     pub job: JobId,
     /// The total size of the blobs that this request removed.
     pub removed_bytes: u64,
+    /// The job is shared, and is released once its last share has ended.
+    pub is_deferred: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

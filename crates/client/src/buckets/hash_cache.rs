@@ -4,11 +4,11 @@
 //! credentials. A file that cannot be read or written is skipped.
 
 use crate::api::{Bucket, BucketObject, TIME_VERSION_PREFIX};
+use crate::cache_directory::{find_cache_directory, replace_cache_file};
 use hashfold_model::{Hash, Kind};
 use std::collections::HashMap;
-use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
-use std::{env, fs, io};
+use std::{fs, io};
 
 /// By key: the size, the version and the hash.
 type Entries = HashMap<String, (u64, String, Hash)>;
@@ -19,17 +19,11 @@ pub struct HashCache {
     is_modified: bool,
 }
 
-pub fn find_directory() -> Option<PathBuf> {
-    let configured = env::var_os("XDG_CACHE_HOME").filter(|path| !path.is_empty());
-    let root = configured.map(PathBuf::from).or_else(|| Some(env::home_dir()?.join(".cache")))?;
-    Some(root.join("hashfold/buckets"))
-}
-
 impl HashCache {
     pub fn open(bucket: &Bucket, prefix: &str) -> Self {
         let location = format!("{} {}", bucket.get_endpoint(), bucket.format_url(prefix));
         let name = Kind::Blob.hash_bytes(location.as_bytes()).to_string();
-        let path = find_directory().map(|directory| directory.join(name));
+        let path = find_cache_directory("buckets").map(|directory| directory.join(name));
         let entries = path.as_ref().and_then(|path| {
             let contents = fs::read(path).ok()?;
             serde_json::from_slice(&contents).ok()
@@ -51,10 +45,6 @@ impl HashCache {
 
     pub fn save_entries(&self) -> io::Result<()> {
         let Some(path) = self.path.as_ref().filter(|_| self.is_modified) else { return Ok(()) };
-        let directory = path.parent().expect("the file is in the cache directory");
-        fs::DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
-        let file = tempfile::NamedTempFile::new_in(directory)?;
-        fs::write(&file, serde_json::to_vec(&self.entries)?)?;
-        Ok(file.persist(path).map(drop)?)
+        replace_cache_file(path, &serde_json::to_vec(&self.entries)?)
     }
 }

@@ -2,12 +2,14 @@
 
 use super::export::{is_claim_key, join_key};
 use super::hash_cache::HashCache;
+use super::ingest::{BucketInput, plan_bucket_positions};
 use crate::api::{
     Bucket, BucketCredentials, BucketObject, BucketPage, ErrorCode, PENDING_NAME_PREFIX,
 };
 use crate::file_tree::describe_tree;
+use crate::graph_file::GraphFile;
 use crate::{Client, ClientError, HashedPath, Result};
-use hashfold_model::{Handle, Hash, Kind, Object};
+use hashfold_model::{ClusterView, Handle, Hash, Kind, Object, Position};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -24,14 +26,14 @@ pub(crate) fn resolve_path(directory: &Path, path: &str) -> PathBuf {
 }
 
 /// The bucket's name and the key.
-pub(super) fn split_url(url: &Path) -> (&str, &str) {
+pub(crate) fn split_url(url: &Path) -> (&str, &str) {
     let path = url.to_str().and_then(|url| url.strip_prefix(SCHEME)).unwrap_or_default();
     path.split_once('/').unwrap_or((path, ""))
 }
 
 impl Bucket {
     /// Reads the variables that the AWS tools read.
-    pub(super) fn from_environment(name: &str) -> Result<Self> {
+    pub(crate) fn from_environment(name: &str) -> Result<Self> {
         let find_value = |names: &[&str]| {
             let mut values = names.iter().filter_map(|name| std::env::var(name).ok());
             values.find(|value| !value.trim().is_empty()).map(|value| value.trim().to_owned())
@@ -84,17 +86,19 @@ impl Listing {
 }
 
 impl Client {
-    /// Hashes the local ones of `paths`, and ingests the URLs.
+    /// Hashes the local ones of `paths`, and ingests the URLs. With `graph`, `paths` are those of
+    /// [`GraphFile::list_files`].
     pub(crate) async fn hash_or_ingest_paths(
         &self,
         paths: Vec<PathBuf>,
         confirms_copies: bool,
+        graph: Option<&GraphFile<'_>>,
     ) -> Result<Vec<Result<HashedPath>>> {
         let are_urls: Vec<bool> = paths.iter().map(is_bucket_url).collect();
         let (urls, paths): (Vec<_>, Vec<_>) =
             paths.into_iter().partition(|path| is_bucket_url(path));
         let mut local = self.hash_paths(paths).await.into_iter();
-        let mut remote = self.ingest_urls(&urls, confirms_copies).await?.into_iter();
+        let mut remote = self.ingest_urls(&urls, confirms_copies, graph).await?.into_iter();
         let take_next = |is_url| if is_url { remote.next() } else { local.next() };
         Ok(are_urls.into_iter().filter_map(take_next).collect())
     }
@@ -104,6 +108,7 @@ impl Client {
         &self,
         urls: &[PathBuf],
         confirms_copies: bool,
+        graph: Option<&GraphFile<'_>>,
     ) -> Result<Vec<Result<HashedPath>>> {
         let mut keys_by_bucket = BTreeMap::<&str, Vec<(usize, &str)>>::new();
         for (index, (name, key)) in urls.iter().map(|url| split_url(url)).enumerate() {
@@ -114,7 +119,16 @@ impl Client {
             let bucket = Bucket::from_environment(name)?;
             let (indexes, keys): (Vec<_>, Vec<_>) = keys.into_iter().unzip();
             let listings = self.list_keys(&bucket, &keys).await?;
-            let hashes = self.ingest_listings(&bucket, &listings, confirms_copies).await?;
+            let plan_positions = |view: &ClusterView| {
+                let inputs = indexes.iter().zip(&listings).map(|(index, listing)| BucketInput {
+                    url: &urls[*index],
+                    objects: &listing.objects,
+                    is_tree: listing.is_tree,
+                });
+                plan_bucket_positions(&Vec::from_iter(inputs), graph, view)
+            };
+            let hashes =
+                self.ingest_listings(&bucket, &listings, confirms_copies, plan_positions).await?;
             let mut hashes = &hashes[..];
             for (index, listing) in indexes.into_iter().zip(&listings) {
                 let own_hashes = hashes.split_off(..listing.objects.len()).unwrap_or_default();
@@ -176,11 +190,13 @@ impl Client {
     }
 
     /// Returns the hashes of all objects in order, and ingests those that the tenant may lack.
+    /// `plan_positions` returns the positions of all.
     async fn ingest_listings(
         &self,
         bucket: &Bucket,
         listings: &[Listing],
         confirms_copies: bool,
+        plan_positions: impl FnOnce(&ClusterView) -> Vec<Position>,
     ) -> Result<Vec<Hash>> {
         let mut caches = BTreeMap::new();
         let (mut objects, mut hashes) = (Vec::new(), Vec::new());
@@ -210,7 +226,12 @@ impl Client {
             hashes[indexes[offset]] = Some(hash);
             caches.entry(prefix).and_modify(|cache| cache.insert_hash(object, hash));
         };
-        let result = self.ingest_bucket_objects(bucket, &new_objects, &record_hash).await;
+        let select_positions = |view: &ClusterView| {
+            let positions = plan_positions(view);
+            indexes.iter().map(|index| positions[*index]).collect()
+        };
+        let result =
+            self.ingest_at_positions(bucket, &new_objects, select_positions, &record_hash).await;
         let (caches, hashes) = state.into_inner();
         // Without the cache, the next run is only slower.
         caches.values().for_each(|cache| _ = cache.save_entries());

@@ -85,7 +85,7 @@ impl ExportTarget for TreeTarget<'_> {
             let write = create_write(key, self.blobs[*name], Some(WriteCondition::Absent));
             BucketWrite { is_immutable: true, ..write }
         }));
-        let request_count = writes.len().min(super::MAX_REQUEST_COUNT) as u32;
+        let request_count = writes.len().min(super::dispatch::MIN_REQUEST_LIMIT) as u32;
         let _permits = self.request_permits.acquire_many(request_count).await;
         self.client.write_bucket_objects(self.bucket, &writes).await.map(drop)
     }
@@ -162,7 +162,7 @@ impl Client {
             targets.into_iter().partition(|(_, handle)| handle.kind == Kind::Blob);
         let replacements = self.plan_replacements(bucket, blobs).await?;
         let (prefixes, roots): (Vec<_>, Vec<_>) = trees.into_iter().unzip();
-        let request_permits = &tokio::sync::Semaphore::new(super::MAX_REQUEST_COUNT);
+        let request_permits = &tokio::sync::Semaphore::new(super::dispatch::MIN_REQUEST_LIMIT);
         let trees = prefixes.into_iter().zip(self.list_blobs(&roots).await?);
         let trees: Vec<_> = trees
             .map(|(prefix, blobs)| TreeTarget {

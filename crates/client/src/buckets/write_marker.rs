@@ -3,8 +3,8 @@
 //! A write keeps a locked file in the user's cache directory, and updates its modification time. An
 //! unlocked file is that of an interrupted write. Without a usable cache directory, there are none.
 
-use super::hash_cache::find_directory;
 use crate::api::Bucket;
+use crate::cache_directory::find_cache_directory;
 use hashfold_model::Kind;
 use std::fs::{self, File};
 use std::os::unix::fs::DirBuilderExt;
@@ -17,7 +17,7 @@ pub const UPDATE_INTERVAL: Duration = Duration::from_secs(1);
 pub fn find_marker_directory(bucket: &Bucket) -> Option<PathBuf> {
     let location = format!("{} {}", bucket.get_endpoint(), bucket.name);
     Some(
-        find_directory()?
+        find_cache_directory("buckets")?
             .join("writes")
             .join(Kind::Blob.hash_bytes(location.as_bytes()).to_string()),
     )

@@ -9,18 +9,23 @@ use super::permissions::copy_permissions;
 use super::{Commit, MergePolicy, OutputLock, Result, WithPath};
 use hashfold_model::Map;
 use parking_lot::Mutex;
-use std::collections::BTreeSet;
-use std::ffi::OsString;
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, Weak};
 use std::{fs, io};
 
 const STAGING_PREFIX: &str = ".hashfold-download-";
 /// It has the target's permissions, so that new entries inherit its group and its default ACL.
 const CONTENTS_NAME: &str = "0";
 
-/// Of this process's staging directories, so that each new one need not test all of their locks.
-/// It is only tried, because after a fork it may be held for ever.
-static OWN_NAMES: Mutex<BTreeSet<OsString>> = Mutex::new(BTreeSet::new());
+/// This process's staging directories, so that each new one need not test all of their locks.
+/// It is only tried, because after a fork it may be held for ever. So an entry expires without it.
+static OWN_DIRECTORIES: Mutex<BTreeMap<PathBuf, Weak<()>>> = Mutex::new(BTreeMap::new());
+
+fn is_own_directory(path: &Path) -> bool {
+    let directories = OWN_DIRECTORIES.try_lock();
+    directories.is_some_and(|own| own.get(path).is_some_and(|owner| owner.strong_count() > 0))
+}
 
 /// It is removed when it is dropped. A later one removes that of a killed process.
 pub struct StagingDirectory {
@@ -28,6 +33,8 @@ pub struct StagingDirectory {
     directory: Option<LockedDirectory>,
     contents: PathBuf,
     target: PathBuf,
+    /// Keeps its entry in `OWN_DIRECTORIES` valid.
+    _owner: Arc<()>,
 }
 
 impl StagingDirectory {
@@ -37,7 +44,7 @@ impl StagingDirectory {
         let parent = get_parent(&target);
         create_durable_directory(parent)?;
         for entry in [parent, &target].into_iter().flat_map(fs::read_dir).flatten().flatten() {
-            if OWN_NAMES.try_lock().is_some_and(|names| names.contains(&entry.file_name())) {
+            if is_own_directory(&entry.path()) {
                 continue;
             }
             remove_if_abandoned(&entry.path(), &target);
@@ -56,11 +63,13 @@ impl StagingDirectory {
         let directory = create_in(&candidates[0]).or_else(|error| {
             candidates[1..].iter().find_map(|parent| create_in(parent).ok()).ok_or(error)
         })?;
-        if let Some(mut names) = OWN_NAMES.try_lock() {
-            names.extend(directory.path.file_name().map(OsString::from));
+        let _owner = Arc::new(());
+        if let Some(mut directories) = OWN_DIRECTORIES.try_lock() {
+            directories.retain(|_, owner| owner.strong_count() > 0);
+            directories.insert(directory.path.clone(), Arc::downgrade(&_owner));
         }
         let contents = directory.path.join(CONTENTS_NAME);
-        let staging = Self { directory: Some(directory), contents, target };
+        let staging = Self { directory: Some(directory), contents, target, _owner };
         fs::create_dir(&staging.contents).with_path(&staging.contents)?;
         if staging.target.is_dir() && is_writable(&staging.target) {
             copy_permissions(&staging.target, &staging.contents)?;
@@ -95,9 +104,6 @@ impl StagingDirectory {
 impl Drop for StagingDirectory {
     fn drop(&mut self) {
         if let Some(directory) = self.directory.take() {
-            if let Some(mut names) = OWN_NAMES.try_lock() {
-                names.remove(directory.path.file_name().unwrap_or_default());
-            }
             directory.remove_directory();
         }
     }
@@ -145,5 +151,27 @@ pub(super) fn remove_if_abandoned(path: &Path, output: &Path) {
         && let Some(directory) = LockedDirectory::open_if_abandoned(path, STAGING_PREFIX, output)
     {
         directory.remove_directory();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_abandoned_directory_is_removed_after_a_drop_during_contention() {
+        let parent = tempfile::tempdir().unwrap();
+        let target = parent.path().join("output");
+        // Another test can hold the mutex during a creation.
+        let staging = std::iter::repeat_with(|| StagingDirectory::create(&target).unwrap())
+            .find(|staging| is_own_directory(get_parent(&staging.contents)))
+            .unwrap();
+        let path = get_parent(&staging.contents).to_owned();
+        let guard = OWN_DIRECTORIES.lock();
+        drop(staging);
+        drop(guard);
+        fs::create_dir(&path).unwrap();
+        drop(StagingDirectory::create(&target).unwrap());
+        assert!(!path.exists(), "{path:?} remains");
     }
 }

@@ -11,6 +11,8 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
+/// One client may have transfers with thousands of nodes.
+const TRANSFER_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// The first probe timeout of a request. It doubles with each attempt, so a slow node is not
 /// abandoned forever.
 const PROBE_TIMEOUT: Duration = Duration::from_millis(600);
@@ -29,12 +31,17 @@ const MAX_DELAY: Duration = Duration::from_secs(1);
 
 impl Connection {
     /// Completes when `endpoint` misses a probe.
-    async fn wait_for_silence(&self, endpoint: &Endpoint, probe_timeout: Duration) {
+    async fn wait_for_silence(
+        &self,
+        endpoint: &Endpoint,
+        interval: Duration,
+        probe_timeout: Duration,
+    ) {
         loop {
-            sleep(PROBE_INTERVAL).await;
+            sleep(interval).await;
             let probe = async {
                 let mut probed_at = endpoint.probed_at.lock().await;
-                if probed_at.is_some_and(|time| time.elapsed() < PROBE_INTERVAL) {
+                if probed_at.is_some_and(|time| time.elapsed() < interval) {
                     return true;
                 }
                 let is_alive = self.probe_path(&endpoint.url, "/v1/health", probe_timeout).await;
@@ -59,6 +66,7 @@ impl Connection {
         Retries {
             connection: self,
             holders: holder_urls.iter().filter_map(find_holder).collect(),
+            probe_interval: if is_transfer { TRANSFER_PROBE_INTERVAL } else { PROBE_INTERVAL },
             probe_timeout: if is_transfer { TRANSFER_PROBE_TIMEOUT } else { PROBE_TIMEOUT },
             first_failure_at: None,
             failure_count: 0,
@@ -93,6 +101,7 @@ impl Connection {
 pub(crate) struct Retries<'a> {
     connection: &'a Connection,
     holders: Vec<Arc<Endpoint>>,
+    probe_interval: Duration,
     probe_timeout: Duration,
     first_failure_at: Option<Instant>,
     failure_count: usize,
@@ -130,7 +139,7 @@ impl Retries<'_> {
         let result = tokio::select! {
             biased;
             result = attempt => result,
-            () = self.connection.wait_for_silence(endpoint, self.probe_timeout) => {
+            () = self.connection.wait_for_silence(endpoint, self.probe_interval, self.probe_timeout) => {
                 self.connection.may_have_running_node.store(true, Relaxed);
                 self.probe_timeout = MAX_PROBE_TIMEOUT.min(self.probe_timeout * 2);
                 Err(AttemptError::from_message("the node does not answer"))

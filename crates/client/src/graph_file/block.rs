@@ -172,6 +172,11 @@ impl<'a> BlockParser<'a> {
         if let Some(hash) = fields.hash {
             return Ok(Definition::Hash(hash));
         }
+        if let Some(selector) = &fields.r#ref {
+            return Err(format!(
+                "only a cluster can resolve ref {selector:.200}; `hashfold upload` writes its hash"
+            ));
+        }
         if let Some(Text(text)) = fields.text.take() {
             return Ok(Definition::Text(text));
         }

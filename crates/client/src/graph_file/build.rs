@@ -4,13 +4,13 @@
 //! if their indexes are equal. That merges identical steps without computing any of their hashes.
 
 use super::block::Definition;
-use super::parallel::{BLOCK_LENGTH, find_first_occurrences, map_indexes};
+use super::parallel::{BLOCK_LENGTH, find_first_occurrences, map_blocks, map_indexes};
 use super::{DataLine, GraphFile, GraphFileError, LineIndex, Retention};
 use bytes::Bytes;
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 use hashfold_model::{
-    Edge, Graph, GraphTables, Hash, Kind, Label, Limits, Map, Operation, Step, StepIndex,
+    Edge, Graph, GraphTables, Hash, Kind, Label, Labels, Limits, Map, Operation, Step, StepIndex,
 };
 use rayon::prelude::*;
 use std::hash::BuildHasher;
@@ -49,12 +49,15 @@ impl GraphFile<'_> {
         }
         let (step_lines, data_lines): (Vec<_>, Vec<_>) =
             (0..self.line_count() as LineIndex).partition(|line| self.is_step(*line as usize));
-        merger.tables.labels = map_indexes(step_lines.len(), |index| {
-            let line = step_lines[index] as usize;
+        let create_label = |line: &LineIndex| {
+            let line = *line as usize;
             let is_output = retention == Retention::All || self.is_output[line];
-            let name = self.get_line(line).name.as_ref().to_owned();
-            Label { name, step: table_indexes[line], is_output }
+            Label { name: &self.get_line(line).name, step: table_indexes[line], is_output }
+        };
+        let labels: Vec<Labels> = map_blocks(step_lines.len(), 4 * BLOCK_LENGTH, |indexes| {
+            step_lines[indexes].iter().map(create_label).collect()
         });
+        merger.tables.labels = Labels::concatenate(&labels);
         let describe_line = |line: usize| DataLine {
             offset: self.source.line_offsets[line],
             object: Some(table_indexes[line]).filter(|index| *index != UNASSIGNED),
@@ -138,7 +141,8 @@ struct StepMerger {
     first_consumers: Vec<StepIndex>,
     hasher: RandomState,
     /// The steps that are no first consumer. Most steps are one, and avoid this table's cache misses.
-    other_steps: HashTable<StepIndex>,
+    /// Each has half of its hash, so that growing the table reads no step.
+    other_steps: HashTable<(StepIndex, u32)>,
     limits_indexes: Map<Limits, u32>,
 }
 
@@ -199,12 +203,14 @@ impl StepMerger {
         {
             return step;
         }
+        let hash = self.hasher.hash_one(key) as u32;
+        let widen_hash = |hash: u32| u64::from(hash) << 32 | u64::from(hash);
         let entry = self.other_steps.entry(
-            self.hasher.hash_one(key),
-            |step| get_step_key(tables, *step) == key,
-            |step| self.hasher.hash_one(get_step_key(tables, *step)),
+            widen_hash(hash),
+            |(step, other_hash)| *other_hash == hash && get_step_key(tables, *step) == key,
+            |(_, hash)| widen_hash(*hash),
         );
-        *entry.or_insert(next_step).get()
+        entry.or_insert((next_step, hash)).get().0
     }
 
     fn intern_limits(&mut self, limits: Limits) -> u32 {

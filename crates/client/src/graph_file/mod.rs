@@ -10,6 +10,7 @@ mod order;
 mod parallel;
 mod pattern;
 mod prefix;
+mod ref_lines;
 mod syntax;
 
 use block::{Block, BlockParser, Definition, Line, LineSummary};
@@ -19,6 +20,7 @@ pub(crate) use layout::FileLayout;
 use parallel::{BLOCK_LENGTH, CachedIndex, KeyIndex, map_blocks};
 pub(crate) use prefix::{MIN_PREFIXED_FILE_BYTES, read_prefix};
 use rayon::prelude::*;
+pub use ref_lines::RefLines;
 use std::io::{self, Read, Write};
 use std::{fs::File, os::unix::fs::FileExt, path::Path};
 

@@ -119,6 +119,7 @@ pub struct Fields<'a> {
     pub name: Text<'a>,
     pub file: Option<Text<'a>>,
     pub hash: Option<Hash>,
+    pub r#ref: Option<String>,
     pub text: Option<Text<'a>>,
     pub procedure: Option<Text<'a>>,
     pub args: Option<Vec<String>>,
@@ -152,13 +153,14 @@ impl<'a> Fields<'a> {
         let defining_keys = [
             ("file", self.file.is_some()),
             ("hash", self.hash.is_some()),
+            ("ref", self.r#ref.is_some()),
             ("text", self.text.is_some()),
             ("procedure", self.procedure.is_some()),
             ("select", self.select.is_some()),
         ];
         let mut present_keys = defining_keys.iter().filter(|key| key.1).map(|key| key.0);
         let kind = present_keys.next().ok_or(
-            r#"expected one of the keys "file", "hash", "text", "procedure" and "select""#,
+            r#"expected one of the keys "file", "hash", "ref", "text", "procedure" and "select""#,
         )?;
         if let Some(other_kind) = present_keys.next() {
             return Err(format!("the keys {kind:?} and {other_kind:?} exclude each other"));

@@ -5,6 +5,7 @@ use super::detector::FailureDetector;
 use super::message::{Body, Heartbeat, HeartbeatReply, LeaseGrant};
 use super::quorum::VoteCount;
 use super::raft_adapter::{MAX_BATCH_BYTES, create_message, encode_id, export_entry};
+use super::reader_rounds::ReaderRounds;
 use crate::entry::{Applicant, Entry, Payload, Position, Proposal};
 use hashfold_model::{DiskId, NodeIndex, Set};
 use raft::ProgressState;
@@ -19,16 +20,18 @@ const MAX_QUEUED_BYTES: usize = 64 << 20;
 /// its rate of broadcasts as they become more expensive. So has a log that is busy with small
 /// proposals, since each entry costs every node a sync and three packets.
 const MAX_PIPELINED_ENTRY_COUNT: u64 = 8;
+/// The proposers of a larger entry learn of its commit from their relays, which spares the leader.
+const MAX_NOTIFIED_PROPOSAL_COUNT: usize = 3;
 /// Shorter than a request's timeout: a proposer that skipped its entry with a snapshot must retry.
 const DUPLICATE_WINDOW: Duration = Duration::from_secs(3);
-/// The highest rate of rounds, in rounds for each heartbeat interval, when readers wait for one.
-const MAX_ROUNDS_PER_INTERVAL: u32 = 16;
 
 pub struct Leadership {
     pub detector: FailureDetector,
     /// The first entry of this term, which follows every entry that earlier leaders committed.
     first_position: Position,
     announced_commit_index: u64,
+    /// The index of the latest entry that had few proposals, with their proposers.
+    waiting_proposers: Option<(u64, Vec<NodeIndex>)>,
     round_number: u64,
     last_round_at: Instant,
     /// The number and start time of the latest periodic round.
@@ -39,6 +42,7 @@ pub struct Leadership {
     grant: Option<LeaseGrant>,
     /// The latest query of each node that waits for the next round.
     readers: BTreeMap<NodeIndex, u64>,
+    reader_rounds: ReaderRounds,
     proposals: VecDeque<Proposal>,
     queued_bytes: usize,
     /// The proposals that are queued or in `appended_ids`. A retry of one would only add load.
@@ -67,6 +71,7 @@ impl Leadership {
             detector,
             first_position,
             announced_commit_index: 0,
+            waiting_proposers: None,
             round_number: 0,
             last_round_at: now,
             periodic_round: (0, now),
@@ -74,6 +79,7 @@ impl Leadership {
             unconfirmed_rounds: VecDeque::new(),
             grant: None,
             readers: BTreeMap::new(),
+            reader_rounds: ReaderRounds::default(),
             proposals: VecDeque::new(),
             queued_bytes: 0,
             known_ids: Set::default(),
@@ -87,6 +93,7 @@ impl Leadership {
     /// Tallies and grants hold for one configuration only.
     pub fn discard_rounds(&mut self) {
         self.grant = None;
+        self.reader_rounds = ReaderRounds::default();
         for round in self.unconfirmed_rounds.drain(..) {
             for (node, query_id) in round.readers {
                 self.readers.entry(node).or_insert(query_id);
@@ -96,6 +103,7 @@ impl Leadership {
 
     pub fn queue_reader(&mut self, node: NodeIndex, query_id: u64) {
         self.readers.insert(node, query_id);
+        self.reader_rounds.record_reader(node);
     }
 
     pub fn queue_proposals(&mut self, now: Instant, proposals: Vec<Proposal>) {
@@ -142,7 +150,8 @@ impl Consensus {
         } else if leadership.readers.is_empty() || is_window_full {
             periodic_at
         } else {
-            periodic_at.min(leadership.last_round_at + interval / MAX_ROUNDS_PER_INTERVAL)
+            let round_count = leadership.reader_rounds.get_max_round_count(self.is_small_cluster());
+            periodic_at.min(leadership.last_round_at + interval / round_count)
         })
     }
 
@@ -155,6 +164,7 @@ impl Consensus {
             self.raft.pending_conf_index = self.append_payload(&payload);
         }
         let (is_small_cluster, is_busy) = (self.is_small_cluster(), self.is_log_busy());
+        self.notify_proposers();
         while let Some(leadership) = &mut self.leadership
             && !leadership.proposals.is_empty()
         {
@@ -164,8 +174,13 @@ impl Consensus {
             if self.raft.raft_log.last_index() - self.raft.raft_log.committed >= window {
                 break;
             }
-            let payload = Payload::Commands(leadership.take_batch(self.now));
-            self.append_payload(&payload);
+            let batch = leadership.take_batch(self.now);
+            if !is_small_cluster && !is_busy && batch.len() <= MAX_NOTIFIED_PROPOSAL_COUNT {
+                let proposers = batch.iter().map(|proposal| proposal.proposer).collect();
+                leadership.waiting_proposers =
+                    Some((self.raft.raft_log.last_index() + 1, proposers));
+            }
+            self.append_payload(&Payload::Commands(batch));
             self.raft.bcast_append();
         }
         if self.leadership.is_some() && self.raft.pending_conf_index > last_index {
@@ -181,6 +196,18 @@ impl Consensus {
         assert!(self.raft.append_entry(&mut [entry]), "raft-rs has no size limit configured");
         self.collect_new_entries();
         self.raft.raft_log.last_index()
+    }
+
+    /// Spares the proposers of a committed entry the hop through their relays.
+    fn notify_proposers(&mut self) {
+        let commit = self.get_commit_position();
+        if let Some(leadership) = &mut self.leadership
+            && let Some((_, mut proposers)) =
+                leadership.waiting_proposers.take_if(|(index, _)| *index <= commit.index)
+        {
+            proposers.retain(|node| *node != self.disk.0);
+            self.send_directly(proposers, Body::Commit(commit));
+        }
     }
 
     pub(super) fn announce_commit(&mut self) {
@@ -234,6 +261,7 @@ impl Consensus {
         let is_periodic = number == 1 || now >= previous_at + interval;
         if is_periodic {
             leadership.periodic_round = (number, now);
+            leadership.reader_rounds.end_period(self.disk, &self.configuration);
             grant = Some(LeaseGrant {
                 round: previous_number,
                 position: Position::default(),
@@ -263,7 +291,8 @@ impl Consensus {
         };
         let targets = match includes_silent_peers {
             true => leadership.detector.list_peers(),
-            false => leadership.detector.list_responsive_peers(),
+            false => (leadership.reader_rounds.list_targets())
+                .unwrap_or_else(|| leadership.detector.list_responsive_peers()),
         };
         self.broadcast_message((targets, Body::Heartbeat(heartbeat)));
         self.confirm_rounds();
@@ -316,6 +345,9 @@ impl Consensus {
         let Some(previous) = leadership.detector.record_reply(from, &reply, last_index) else {
             return;
         };
+        if (previous.round + 1..=reply.round).contains(&leadership.periodic_round.0) {
+            leadership.reader_rounds.record_reply(from);
+        }
         for round in &mut leadership.unconfirmed_rounds {
             if (previous.round + 1..=reply.round).contains(&round.number) {
                 round.votes.add_disk(&self.configuration, from);

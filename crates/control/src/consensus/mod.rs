@@ -18,6 +18,7 @@ mod poll;
 mod proposer;
 mod quorum;
 mod raft_adapter;
+mod reader_rounds;
 mod router;
 mod saved_state;
 mod stamps;
@@ -359,7 +360,11 @@ impl Consensus {
         self.router.broadcast_envelope(targets, envelope, |node| match &self.leadership {
             Some(leadership) => {
                 let is_up = members.get(&node).is_some_and(|member| member.is_up);
-                leadership.detector.get_route(node, is_up, self.disconnected_peers.contains(&node))
+                let is_disconnected = self.disconnected_peers.contains(&node);
+                match leadership.detector.get_route(node, is_up, is_disconnected) {
+                    Route::Relayed if self.state.slow_nodes.contains(node) => Route::Slow,
+                    route => route,
+                }
             }
             // A candidate does not know which relays are alive.
             None => Route::Direct,

@@ -20,6 +20,8 @@ pub enum Route {
     Direct,
     /// Through its group's relay, which it may be itself.
     Relayed,
+    /// Like `Relayed`, but it is the relay only if no other node can be.
+    Slow,
     /// Through its group's relay if there is one, and else not at all.
     Optional,
 }
@@ -84,10 +86,10 @@ impl Router {
             let relayed: Vec<_> =
                 targets.extract_if(.., |node| get_route(*node) != Route::Direct).collect();
             for group in relayed.chunk_by(|left, right| left / group_size == right / group_size) {
-                let mut relays = group.iter().filter(|node| get_route(**node) == Route::Relayed);
+                let relays = group.iter().filter(|node| get_route(**node) != Route::Optional);
                 if group.len() < MIN_RELAYED_COUNT {
                     targets.extend(relays);
-                } else if let Some(&relay) = relays.next() {
+                } else if let Some(&relay) = relays.min_by_key(|n| get_route(**n) == Route::Slow) {
                     let targets = group.iter().copied().filter(|node| *node != relay).collect();
                     let envelope = envelope.clone();
                     self.outbox.push((vec![relay], Packet::Relay { envelope, targets }));

@@ -98,7 +98,10 @@ fn every_checkpoint_keeps_its_jobs_tenants_and_faults() {
 fn checkpoints_from_version_2_keep_reviews_retention_and_settlements() {
     for state in decode_states(2) {
         assert_eq!(state.faults.suspects(), [(46, 47)]);
-        assert_eq!(state.faults.get_doubts(), Doubts { key_count: 1, suspect_count: 1 });
+        assert_eq!(
+            state.faults.get_invalidation_version(),
+            InvalidationVersion { key_count: 1, suspect_count: 1 }
+        );
         assert!(state.faults.needs_review() && state.sampled_jobs.contains(&JOB));
         assert_eq!((state.retention.has_only_rooted_trees, state.retention.clock_ms), (true, 48));
         let retention = &state.retention.tenants[&TENANT];

@@ -2,21 +2,39 @@
 
 use crate::{JobEntry, JobSpec, Rejection, Tenant};
 use hashfold_model::{Map, SharedLimit, wire};
+use serde::{Deserialize, Serialize};
 
 const MAX_UNFINISHED_JOB_COUNT: u64 = 2048;
-/// Options of earlier versions are wholly opaque, and their `Start` has only the quota on jobs.
-const OPTIONS_FORMAT_VERSION: u8 = 4;
+/// Options before version 4 are wholly opaque, and their `Start` has only the quota on jobs.
+const OPTIONS_FORMAT_VERSION: u8 = 5;
+
+/// The contents of [`JobSpec::options`].
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct SpecOptions<'a> {
+    /// The steps that count toward the quota `queued_step_count`. `None` before version 4.
+    pub queued_step_count: Option<u64>,
+    /// What counts toward the monthly limit until the job finishes. `None` without a budget.
+    pub reserved_credits: Option<u64>,
+    /// Opaque to the control log.
+    pub settings: &'a [u8],
+}
+
+impl SpecOptions<'_> {
+    pub fn encode(&self) -> Vec<u8> {
+        wire::encode_versioned(OPTIONS_FORMAT_VERSION, self)
+    }
+}
 
 impl JobSpec {
-    /// Prefixes a node's opaque `settings` with the steps that count toward `queued_step_count`.
-    pub fn encode_options(queued_step_count: u64, settings: &[u8]) -> Vec<u8> {
-        wire::encode_versioned(OPTIONS_FORMAT_VERSION, &(queued_step_count, settings))
-    }
-
-    /// The arguments of [`Self::encode_options`]. Options of an earlier version have no count.
-    pub fn decode_options(&self) -> (Option<u64>, &[u8]) {
-        wire::decode_versioned::<(u64, &[u8])>(OPTIONS_FORMAT_VERSION, &self.options)
-            .map_or((None, &self.options[..]), |(count, settings)| (Some(count), settings))
+    pub fn decode_options(&self) -> SpecOptions<'_> {
+        let convert_version_4 = |(count, settings)| SpecOptions {
+            queued_step_count: Some(count),
+            reserved_credits: None,
+            settings,
+        };
+        wire::decode_versioned(OPTIONS_FORMAT_VERSION, &self.options)
+            .or_else(|_| wire::decode_versioned(4, &self.options).map(convert_version_4))
+            .unwrap_or(SpecOptions { settings: &self.options, ..SpecOptions::default() })
     }
 }
 

@@ -1,7 +1,7 @@
 //! How entries before format 6 follow the members: with one confirmation for the whole ring, and a
-//! ledger of the disks that held replicas then. The first later entry converts both.
+//! registry of the disks that held replicas then. The first later entry converts both.
 
-use super::{DiskLedger, HolderDisk, Membership, State};
+use super::{HolderDisk, LossRegistry, Membership, State};
 use hashfold_model::{
     ChangeId, HashRangeSet, Map, MemberHistory, MemberRole, NodeIndex, Stability,
 };
@@ -66,8 +66,8 @@ impl State {
         }
     }
 
-    /// Opens, in the whole ring, each change that the earlier entries or their `ledger` show.
-    pub(super) fn convert_earlier_stability(&self, ledger: &DiskLedger) -> Stability {
+    /// Opens, in the whole ring, each change that the earlier entries or their `registry` show.
+    pub(super) fn convert_earlier_stability(&self, registry: &LossRegistry) -> Stability {
         let EarlierStability { changed_nodes, lost_nodes } = self.get_earlier_stability();
         let (mut stability, ring) = (Stability::default(), HashRangeSet::create_full());
         let mut open_change = |id, history| {
@@ -76,18 +76,18 @@ impl State {
         let is_listed = |disks: &[HolderDisk], node| disks.iter().any(|disk| disk.index == node);
         let members = self.membership.list_members();
         for member in members.iter().filter(|member| changed_nodes.contains(&member.index)) {
-            let was_repaired_holder = match ledger.holders.is_empty() {
+            let was_repaired_holder = match registry.holders.is_empty() {
                 true => member.role == MemberRole::Voter,
-                false => is_listed(&ledger.holders, member.index),
+                false => is_listed(&registry.holders, member.index),
             };
             let mut history = MemberHistory::from(member);
             history.was_holder |=
-                was_repaired_holder || is_listed(&ledger.added_holders, member.index);
+                was_repaired_holder || is_listed(&registry.added_holders, member.index);
             history.was_bypassed |= !was_repaired_holder;
             open_change(ChangeId::Placement(member.index), history);
         }
-        // Only the ledger's disks count toward a reported loss.
-        for disk in ledger.iterate_disks() {
+        // Only the registry's disks count toward a reported loss.
+        for disk in registry.iterate_disks() {
             let member = self.membership.members.get(&disk.index);
             if member.is_none_or(|member| member.incarnation != disk.incarnation) {
                 let first_domain = disk.failure_domain.clone();
@@ -96,9 +96,9 @@ impl State {
                 open_change(ChangeId::DiskLoss(disk.index), history);
             }
         }
-        // Before the first confirmation, only the ledger shows which losses are repaired.
-        let trusts_ledger = self.earlier_stability.is_none() && !ledger.holders.is_empty();
-        for node in lost_nodes.into_iter().filter(|_| !trusts_ledger) {
+        // Before the first confirmation, only the registry shows which losses are repaired.
+        let trusts_registry = self.earlier_stability.is_none() && !registry.holders.is_empty();
+        for node in lost_nodes.into_iter().filter(|_| !trusts_registry) {
             open_change(ChangeId::DiskLoss(node), MemberHistory::default());
         }
         if members.iter().any(|member| !member.failure_domain.is_empty()) {
@@ -115,7 +115,7 @@ mod tests {
 
     /// Nodes 0 and 6 were replaced and removed before the last repair, nodes 1 and 5 after it, and
     /// node 4 has joined since.
-    fn create_earlier_state(failure_domain: &str) -> (State, DiskLedger) {
+    fn create_earlier_state(failure_domain: &str) -> (State, LossRegistry) {
         let descriptor = NodeDescriptor {
             address: String::new(),
             endpoint: String::new(),
@@ -132,26 +132,26 @@ mod tests {
         membership.members.remove(&5);
         membership.removed.extend([(5, (0, 0)), (6, (0, 0))]);
         let state = State { membership: Arc::new(membership), ..State::default() };
-        (state, DiskLedger { view_version: 1, holders, added_holders, ..DiskLedger::default() })
+        (state, LossRegistry { view_version: 1, holders, added_holders, ..LossRegistry::default() })
     }
 
     #[test]
-    fn only_the_disks_that_the_earlier_ledger_shows_as_unrepaired_count_toward_a_loss() {
-        let (state, ledger) = create_earlier_state("");
-        let stability = state.convert_earlier_stability(&ledger);
+    fn only_the_disks_that_the_earlier_registry_shows_as_unrepaired_count_toward_a_loss() {
+        let (state, registry) = create_earlier_state("");
+        let stability = state.convert_earlier_stability(&registry);
         let get_history = |id| stability.find_change(id).unwrap().history.clone();
         assert!(stability.iterate_lost_nodes().eq([1, 5]));
         assert!([1, 5].into_iter().all(|node| get_history(ChangeId::DiskLoss(node)).was_holder));
         assert_eq!([3, 4].map(|n| get_history(ChangeId::Placement(n)).was_bypassed), [false, true]);
-        let stability = state.convert_earlier_stability(&DiskLedger::default());
+        let stability = state.convert_earlier_stability(&LossRegistry::default());
         assert!(stability.iterate_lost_nodes().eq([0, 1, 5, 6]));
     }
 
     #[test]
     fn an_upgrade_is_an_open_change_if_the_cluster_has_failure_domains() {
         for failure_domain in ["", "rack"] {
-            let (state, ledger) = create_earlier_state(failure_domain);
-            let stability = state.convert_earlier_stability(&ledger);
+            let (state, registry) = create_earlier_state(failure_domain);
+            let stability = state.convert_earlier_stability(&registry);
             assert_eq!(
                 stability.find_change(ChangeId::DomainSpread).is_none(),
                 failure_domain.is_empty()

@@ -6,7 +6,8 @@
 use super::{CommandError, MemberState, State, Transaction};
 use crate::entry::Transition;
 use crate::record::{
-    Record, Records, Value, derive_job_key, derive_progress_key, derive_tenant_job_key,
+    Record, Records, Value, derive_coverage_key, derive_job_key, derive_progress_key,
+    derive_tenant_job_key,
 };
 use crate::{JobEnd, JobEntry, JobSpec, Rejection};
 use hashfold_model::{Coverage, DiskId, JobId, Map, NodeIndex, Set};
@@ -25,6 +26,16 @@ fn compute_successor_offset(job: JobId, member_count: usize) -> usize {
 
 fn can_coordinate(member: &MemberState) -> bool {
     member.is_up && !member.is_learner()
+}
+
+/// What a finished job keeps. Until the packs expire, their manifest still recovers lost objects.
+fn discard_holders(coverage: Coverage) -> Coverage {
+    match coverage {
+        Coverage::Packs { renewed_at_ms, manifest, .. } => {
+            Coverage::Packs { holders: Vec::new(), required_count: 0, renewed_at_ms, manifest }
+        }
+        Coverage::Replicas { .. } | Coverage::Empty => Coverage::Empty,
+    }
 }
 
 impl State {
@@ -176,8 +187,10 @@ impl<R: Records> Transaction<'_, R> {
         let state = &mut *self.state;
         let tenant = state.get_tenant(spec.tenant)?;
         let jobs = (state.unfinished_jobs.values())
-            .map(|job| (&**job, job.spec.decode_options().0.unwrap_or(0)));
-        tenant.check_job_limits(spec.decode_options().0, jobs, state.tenants.len() as u64)?;
+            .map(|job| (&**job, job.spec.decode_options().queued_step_count.unwrap_or(0)));
+        let step_count = spec.decode_options().queued_step_count;
+        tenant.check_job_limits(step_count, jobs, state.tenants.len() as u64)?;
+        state.check_monthly_limit(&spec)?;
         let key = derive_tenant_job_key(tenant.id, tenant.job_count);
         let record = Record { log_index: self.log_index, value: Value::TenantJob(id) };
         self.records.put_record(key, record)?;
@@ -210,6 +223,24 @@ impl<R: Records> Transaction<'_, R> {
         Ok(())
     }
 
+    pub(super) fn accept_finished_job(
+        &mut self,
+        job: JobId,
+        coverage: Coverage,
+    ) -> Result<(), CommandError> {
+        if self.find_finished_job(job)?.is_none_or(|entry| entry.coverage.is_some()) {
+            return Ok(());
+        }
+        if !self.state.is_coverage_valid(&coverage) {
+            return Err(Rejection::InsufficientCoverage(job).into());
+        }
+        let value = Value::LateCoverage(Box::new(discard_holders(coverage)));
+        self.records
+            .put_record(derive_coverage_key(job), Record { log_index: self.log_index, value })?;
+        self.state.table_index = self.log_index;
+        Ok(())
+    }
+
     pub(super) fn cancel_job(&mut self, job: JobId) -> Result<(), CommandError> {
         if !self.is_finished(job)? {
             self.state.edit_job(job).expect("the job is unfinished").is_cancel_requested = true;
@@ -234,13 +265,11 @@ impl<R: Records> Transaction<'_, R> {
         let entry = Arc::make_mut(&mut self.state.unfinished_jobs).remove(&job);
         let mut entry = Arc::unwrap_or_clone(entry.expect("the job is unfinished"));
         self.state.edit_tenant(entry.spec.tenant)?.totals.add_totals(&end.totals);
-        // Until the packs expire, their manifest still recovers inputs that lost every replica.
-        entry.coverage = entry.coverage.map(|coverage| match coverage {
-            Coverage::Packs { renewed_at_ms, manifest, .. } => {
-                Coverage::Packs { holders: Vec::new(), required_count: 0, renewed_at_ms, manifest }
-            }
-            Coverage::Replicas { .. } | Coverage::Empty => Coverage::Empty,
-        });
+        // Which of the earlier entries a node applies depends on the checkpoint that it upgrades.
+        if self.format_version >= 6 {
+            self.state.add_monthly_price(&entry.spec, end.totals.price);
+        }
+        entry.coverage = entry.coverage.map(discard_holders);
         entry.end = Some(end);
         let value = Value::FinishedJob(Box::new(entry.clone()));
         self.records

@@ -7,15 +7,19 @@
 
 mod admission;
 mod capacities;
-mod disk_ledger;
 mod drains;
 mod earlier_stability;
 mod history;
+mod job_shares;
 mod jobs;
+mod loss_registry;
 mod membership;
 #[cfg(test)]
 mod model_check;
+mod monthly_credits;
+mod portable;
 mod publications;
+mod refs;
 mod refunds;
 mod restore;
 pub mod retention;
@@ -25,16 +29,21 @@ mod stability;
 mod statements;
 mod storage_policy;
 mod tenants;
+mod weights;
 
-pub use disk_ledger::{DiskLedger, HolderDisk, LedgerUpdate};
+pub use admission::SpecOptions;
 pub use drains::{DrainState, MembershipCommand};
 pub use earlier_stability::EarlierStability;
 pub use history::{History, HistoryPoint};
+pub use job_shares::{Share, ShareCommand, Shares};
+pub use loss_registry::{HolderDisk, LossRegistry, LossRegistryUpdate};
 pub use membership::{Configuration, MemberState, Membership};
+pub use monthly_credits::MonthlyBalance;
 pub use publications::Faults;
+pub use refs::{Ref, RefCommand, RefVersion, TenantRefs};
 pub use refunds::{ProvisionalPayment, ProvisionalQueue, Refund};
 pub use restore::{Restore, RestoredDisk};
-pub use reviews::{Doubts, NO_NODE, ReviewCommand};
+pub use reviews::{InvalidationVersion, NO_NODE, ReviewCommand};
 pub use stability::ConfirmedRepair;
 pub use statements::{Payment, Settlement, StatementState, Verification};
 
@@ -89,6 +98,11 @@ pub struct State {
     pub bypassed_holders: Arc<BTreeSet<NodeIndex>>,
     /// With its version. `None` until an operator sets one.
     pub storage_policy: Option<(u64, hashfold_model::StoragePolicy)>,
+    pub tenant_weights: Arc<hashfold_model::TenantWeights>,
+    pub refs: Arc<BTreeMap<TenantId, Arc<TenantRefs>>>,
+    pub shares: Arc<Shares>,
+    pub backup: Arc<crate::BackupState>,
+    pub monthly_credits: Arc<BTreeMap<TenantId, Arc<monthly_credits::MonthlyCredits>>>,
 }
 
 /// The entry could not be applied on this node. Applying it again to the earlier state is safe.
@@ -250,12 +264,19 @@ impl<R: Records> Transaction<'_, R> {
             Command::SetStoragePolicy { replaced_version, policy } => {
                 self.state.set_storage_policy(replaced_version, policy)
             }
+            Command::SetBackup { replaced_version, settings } => {
+                Arc::make_mut(&mut self.state.backup).replace_settings(replaced_version, settings)
+            }
+            Command::EndBackupRestore { lost_object_count } => {
+                Arc::make_mut(&mut self.state.backup).end_restore(lost_object_count)
+            }
             Command::Fault(fault) => self.state.record_fault(fault),
             Command::Review(command) => self.apply_review_command(command)?,
             Command::Start { job, spec, coordinator, coverage } => {
                 self.start_job(job, spec, coordinator, coverage)?;
             }
             Command::Accept { job, coverage } => self.accept_job(job, coverage)?,
+            Command::AcceptFinished { job, coverage } => self.accept_finished_job(job, coverage)?,
             Command::Settle(settlement) => self.settle_statements(settlement)?,
             Command::RecordBypassedHolders(nodes) => {
                 Arc::make_mut(&mut self.state.bypassed_holders).extend(nodes)
@@ -268,9 +289,15 @@ impl<R: Records> Transaction<'_, R> {
             Command::RestartJob { job, epoch } => self.state.restart_job(job, epoch),
             Command::Finish { job, end } => self.finish_job(job, end)?,
             Command::Retention(tenant, command) => self.apply_retention_command(tenant, command)?,
+            Command::Ref(tenant, command) => self.apply_ref_command(tenant, command)?,
+            Command::Share(owner, command) => self.state.apply_share_command(owner, command)?,
             Command::AdvanceClock { from_ms } => self.state.advance_clock(from_ms),
             Command::ExpirePacks { before_ms } => self.state.expire_packs(before_ms),
             Command::CreateTenant { name } => self.state.create_tenant(name)?,
+            Command::SetWeight { tenant, weight } => self.state.set_weight(tenant, weight)?,
+            Command::SetMonthlyLimit { tenant, limit } => {
+                self.state.set_monthly_limit(tenant, limit)?
+            }
             Command::SetQuotas { tenant, quotas } => {
                 self.state.edit_tenant(tenant)?.quotas = quotas
             }
@@ -315,7 +342,7 @@ impl<R: Records> Transaction<'_, R> {
                 self.state.initialize_stability(view_version, &repaired_nodes)
             }
             Command::ConfirmRepairs(repairs) => self.confirm_repairs(repairs)?,
-            Command::UpdateDiskLedger(update) => self.update_disk_ledger(update)?,
+            Command::UpdateLossRegistry(update) => self.update_loss_registry(update)?,
             Command::MarkDrained { node } => {
                 let member = self.state.edit_member(node)?;
                 member.is_drained = member.is_draining;
@@ -340,6 +367,11 @@ impl<R: Records> Transaction<'_, R> {
             Command::ExpectDeletionEpoch { tenant, deletion_epoch } => {
                 if self.state.get_tenant(tenant)?.deletion_epoch != deletion_epoch {
                     return Err(Rejection::StaleDeletionState(tenant).into());
+                }
+            }
+            Command::ExpectWriteCondition(condition) => {
+                if self.state.compute_write_condition() != condition {
+                    return Err(Rejection::StaleWriteCondition.into());
                 }
             }
             Command::UpdateDescriptor { disk, move_count, descriptor } => {

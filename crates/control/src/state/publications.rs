@@ -1,6 +1,6 @@
 //! Publications and determinism faults. Both only grow.
 
-use super::{CommandError, Doubts, State, Transaction};
+use super::{CommandError, InvalidationVersion, State, Transaction};
 use crate::record::{Publication, Record, Records, Value};
 use crate::{Applied, Fault, Rejection};
 use hashfold_model::{DiskId, Evidence, Hash, NodeIndex, Outcome, TenantId};
@@ -20,8 +20,8 @@ pub struct Faults {
     pub(super) suspects: Vec<DiskId>,
     /// The keys in `indexes` that reviews added.
     pub(super) descendant_count: u64,
-    pub(super) swept: Doubts,
-    pub(super) reviewed: Doubts,
+    pub(super) swept: InvalidationVersion,
+    pub(super) reviewed: InvalidationVersion,
 }
 
 impl Faults {
@@ -44,19 +44,19 @@ impl Faults {
         &self.suspects
     }
 
-    pub fn get_doubts(&self) -> Doubts {
+    pub fn get_invalidation_version(&self) -> InvalidationVersion {
         let key_count = self.indexes.len() as u64 - self.descendant_count;
-        Doubts { key_count, suspect_count: self.suspects.len() as u32 }
+        InvalidationVersion { key_count, suspect_count: self.suspects.len() as u32 }
     }
 
     /// Whether some job's review is unfinished, or has failed and will be repeated.
     pub fn needs_review(&self) -> bool {
-        !self.reviewed.includes(&self.get_doubts())
+        !self.reviewed.includes(&self.get_invalidation_version())
     }
 
-    /// Whether the review of all jobs for `doubts` has ended or stalled.
-    pub fn is_sweep_over(&self, doubts: &Doubts) -> bool {
-        self.swept.includes(doubts)
+    /// Whether the review of all jobs for `version` has ended or stalled.
+    pub fn is_sweep_over(&self, version: &InvalidationVersion) -> bool {
+        self.swept.includes(version)
     }
 
     pub fn contains(&self, key: &Hash) -> bool {
@@ -137,7 +137,7 @@ impl<R: Records> Transaction<'_, R> {
         publisher: NodeIndex,
     ) -> Result<Applied, CommandError> {
         let (state, log_index) = (&mut *self.state, self.log_index);
-        let (expected, doubts) = (state.faults.count(), state.faults.get_doubts());
+        let (expected, version) = (state.faults.count(), state.faults.get_invalidation_version());
         if last_fault_count != expected {
             return Err(Rejection::StaleFaultCount { expected, found: last_fault_count }.into());
         }
@@ -178,7 +178,7 @@ impl<R: Records> Transaction<'_, R> {
         let (faulted_keys, keys): (Vec<Hash>, Vec<Hash>) =
             keys.into_iter().partition(|key| state.faults.contains(key));
         if expected > 0 && self.format_version >= 3 {
-            self.confirm_publications(tenant, doubts, &keys)?;
+            self.confirm_publications(tenant, version, &keys)?;
         }
         Ok(Applied { faulted_keys })
     }

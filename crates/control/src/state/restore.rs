@@ -32,6 +32,8 @@ impl State {
     pub(super) fn apply_restore(&mut self, restore: Restore, previous_position: Position) {
         let cluster_id = std::mem::replace(&mut self.cluster_id, restore.cluster_id);
         self.restore_point = Some(RestorePoint { cluster_id, position: previous_position });
+        // The bucket belongs to the original cluster, which may still run.
+        std::sync::Arc::make_mut(&mut self.backup).settings = None;
         let previous = self.membership.clone();
         let disks = restore.disks.into_iter().map(|disk| (disk.applicant.index, disk));
         let mut disks = BTreeMap::from_iter(disks);

@@ -49,6 +49,9 @@ pub enum RetentionCommand {
     /// States that a blob that these trees reach is an upload only if `AddUploads` lists it, until it
     /// has a tombstone above `epoch`.
     ClassifyTrees { epoch: u64, trees: Vec<Hash> },
+    /// States that the tenant has these objects only through a share, until it sends them itself or they
+    /// have a tombstone above `epoch`.
+    AddBorrowings { epoch: u64, hashes: Vec<Hash> },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -100,6 +103,12 @@ impl State {
         Arc::make_mut(Arc::make_mut(&mut self.retention).tenants.entry(tenant).or_default())
     }
 
+    pub(super) fn schedule_release(&mut self, tenant: TenantId, job: JobId, duration_ms: u64) {
+        let deadline_ms = compute_deadline_ms(self.retention.clock_ms, duration_ms);
+        let deadlines = Arc::make_mut(&mut self.edit_retention(tenant).deadlines);
+        Arc::make_mut(deadlines.entry(deadline_ms).or_default()).push(job);
+    }
+
     pub(super) fn advance_clock(&mut self, from_ms: u64) {
         if self.retention.clock_ms == from_ms {
             Arc::make_mut(&mut self.retention).clock_ms += CLOCK_STEP_MS;
@@ -114,7 +123,6 @@ impl<R: Records> Transaction<'_, R> {
         command: RetentionCommand,
     ) -> Result<(), CommandError> {
         let epoch = self.state.get_tenant(tenant)?.deletion_epoch;
-        let clock_ms = self.state.retention.clock_ms;
         let retention = self.state.edit_retention(tenant);
         match command {
             RetentionCommand::AddTrees(root) => {
@@ -129,9 +137,7 @@ impl<R: Records> Transaction<'_, R> {
             RetentionCommand::IndexRoots { roots, pins, expiries } => {
                 retention.indexed_roots.add_roots(&roots);
                 for (job, duration_ms) in expiries {
-                    let deadlines = Arc::make_mut(&mut retention.deadlines);
-                    let jobs = deadlines.entry(compute_deadline_ms(clock_ms, duration_ms));
-                    Arc::make_mut(jobs.or_default()).push(job);
+                    self.state.schedule_release(tenant, job, duration_ms);
                 }
                 let create_row = |(pin, roots)| (RetentionKey::Pin(pin), Value::PinRoots(roots));
                 self.merge_rows(tenant, pins.into_iter().map(create_row))
@@ -179,6 +185,10 @@ impl<R: Records> Transaction<'_, R> {
                 let create_row = |hash| (RetentionKey::Regrant(hash), Value::Regrant(epoch));
                 self.merge_rows(tenant, hashes.into_iter().map(create_row))
             }
+            RetentionCommand::AddBorrowings { epoch, hashes } => {
+                let create_row = |hash| (RetentionKey::Borrowing(hash), Value::Borrowing(epoch));
+                self.merge_rows(tenant, hashes.into_iter().map(create_row))
+            }
             RetentionCommand::ClassifyTrees { epoch, trees } => {
                 let create_row =
                     |tree| (RetentionKey::Classification(tree), Value::Classification(epoch));
@@ -191,7 +201,7 @@ impl<R: Records> Transaction<'_, R> {
         }
     }
 
-    fn merge_rows(
+    pub(super) fn merge_rows(
         &mut self,
         tenant: TenantId,
         rows: impl IntoIterator<Item = (RetentionKey, Value)>,
@@ -206,6 +216,7 @@ impl<R: Records> Transaction<'_, R> {
             record.log_index = log_index.max(stored.log_index);
             match (&mut record.value, stored.value) {
                 (Value::Tombstone(epoch), Value::Tombstone(known))
+                | (Value::Borrowing(epoch), Value::Borrowing(known))
                 | (Value::Regrant(epoch), Value::Regrant(known))
                 | (Value::Classification(epoch), Value::Classification(known))
                 | (Value::Upload(epoch), Value::Upload(known)) => *epoch = known.max(*epoch),

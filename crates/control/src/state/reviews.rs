@@ -14,13 +14,13 @@ pub const NO_NODE: NodeIndex = NodeIndex::MAX;
 
 /// Counts the reasons to doubt results that were published before them. Both counts only grow.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Doubts {
+pub struct InvalidationVersion {
     /// The faulted keys, without the descendants that reviews added.
     pub key_count: u64,
     pub suspect_count: u32,
 }
 
-impl Doubts {
+impl InvalidationVersion {
     pub fn includes(&self, other: &Self) -> bool {
         self.key_count >= other.key_count && self.suspect_count >= other.suspect_count
     }
@@ -39,19 +39,19 @@ pub enum ReviewCommand {
     AddSuspect(DiskId),
     /// Like `Command::Fault` for keys that a review found, which need no review themselves.
     AddDescendants(Fault),
-    /// States that every job was reviewed for these doubts.
-    EndReview(Doubts),
+    /// States that every job was reviewed for this invalidation version.
+    EndReview(InvalidationVersion),
     /// Notes that the job's sampled checks are due, in the batch of its `Finish`.
     BeginSample(JobId),
     EndSample(JobId),
-    /// States that none of `doubts` affects the tenant's publications of `keys`.
+    /// States that no invalidation up to `version` affects the tenant's publications of `keys`.
     Confirm {
         tenant: TenantId,
-        doubts: Doubts,
+        version: InvalidationVersion,
         keys: Vec<Hash>,
     },
     /// States that the review of the remaining jobs makes no progress, so no request waits for it.
-    StallSweep(Doubts),
+    StallSweep(InvalidationVersion),
     /// Doubts what `node` has executed or compiled, like `AddSuspect`, but marks no member. It is
     /// ignored if `node` follows the first `suspect_count` suspects already.
     DoubtResults {
@@ -161,8 +161,8 @@ impl<R: Records> Transaction<'_, R> {
                 let faults = Arc::make_mut(&mut state.faults);
                 faults.descendant_count += faults.count() - previous_count;
             }
-            ReviewCommand::Confirm { tenant, doubts, keys } => {
-                self.confirm_publications(tenant, doubts, &keys)?;
+            ReviewCommand::Confirm { tenant, version, keys } => {
+                self.confirm_publications(tenant, version, &keys)?;
             }
             ReviewCommand::DiscloseFaults { tenant, keys } => {
                 let log_index = self.log_index;
@@ -173,14 +173,14 @@ impl<R: Records> Transaction<'_, R> {
                     record.is_none().then_some(Record { log_index, value: Value::FaultDisclosure })
                 })?;
             }
-            ReviewCommand::StallSweep(doubts) => {
+            ReviewCommand::StallSweep(version) => {
                 let faults = Arc::make_mut(&mut state.faults);
-                faults.swept = faults.swept.merge(doubts);
+                faults.swept = faults.swept.merge(version);
             }
-            ReviewCommand::EndReview(doubts) => {
+            ReviewCommand::EndReview(version) => {
                 let faults = Arc::make_mut(&mut state.faults);
-                faults.swept = faults.swept.merge(doubts);
-                faults.reviewed = faults.reviewed.merge(doubts);
+                faults.swept = faults.swept.merge(version);
+                faults.reviewed = faults.reviewed.merge(version);
             }
             ReviewCommand::BeginSample(job) => {
                 Arc::make_mut(&mut state.sampled_jobs).insert(job);
@@ -195,7 +195,7 @@ impl<R: Records> Transaction<'_, R> {
     pub(super) fn confirm_publications(
         &mut self,
         tenant: TenantId,
-        doubts: Doubts,
+        version: InvalidationVersion,
         keys: &[Hash],
     ) -> Result<(), CommandError> {
         let log_index = self.log_index;
@@ -203,9 +203,9 @@ impl<R: Records> Transaction<'_, R> {
         let keys: Vec<Hash> = keys.iter().map(|key| derive_confirmation_key(tenant, key)).collect();
         Ok(self.records.update_records(&keys, |_, record| {
             let merged = match record.map(|record| record.value) {
-                Some(Value::Confirmation(known)) if known.includes(&doubts) => return None,
-                Some(Value::Confirmation(known)) => known.merge(doubts),
-                _ => doubts,
+                Some(Value::Confirmation(known)) if known.includes(&version) => return None,
+                Some(Value::Confirmation(known)) => known.merge(version),
+                _ => version,
             };
             Some(Record { log_index, value: Value::Confirmation(merged) })
         })?)

@@ -1,6 +1,6 @@
 //! Opens a change for each change of a member, and closes it as its repair is confirmed.
 
-use super::{CommandError, DiskLedger, Membership, State, Transaction};
+use super::{CommandError, LossRegistry, Membership, State, Transaction};
 use crate::{Control, entry::Entry, record::Records};
 use hashfold_model::{ClusterView, HashRange, RepairConfirmation};
 use serde::{Deserialize, Serialize};
@@ -10,18 +10,18 @@ use std::sync::Arc;
 pub struct ConfirmedRepair {
     pub confirmation: RepairConfirmation,
     /// The segments in the confirmed ranges that had lost all their holders. The open changes no
-    /// longer show that afterwards, so the disk ledger does.
+    /// longer show that afterwards, so the loss registry does.
     pub lost_segments: Vec<HashRange>,
 }
 
 impl State {
     pub fn create_view(&self) -> ClusterView {
-        let convert = || Arc::new(self.convert_earlier_stability(&DiskLedger::default()));
+        let convert = || Arc::new(self.convert_earlier_stability(&LossRegistry::default()));
         let view = ClusterView::new(self.membership.version, self.membership.list_members());
         view.with_stability(self.stability.clone().unwrap_or_else(convert))
     }
 
-    /// Precedes `entry`. No later entry changes the ledger's disks, so the table may be ahead.
+    /// Precedes `entry`. No later entry changes the registry's disks, so the table may be ahead.
     pub(super) fn upgrade_stability(
         &mut self,
         entry: &Entry,
@@ -31,7 +31,7 @@ impl State {
         if self.stability.is_none() && entry.get_format_version() >= 6 && !entry.data.is_empty() {
             // Nodes schedule the repairs of a new view.
             self.edit_membership();
-            let stability = self.convert_earlier_stability(&DiskLedger::read(records)?);
+            let stability = self.convert_earlier_stability(&LossRegistry::read(records)?);
             (self.stability, self.earlier_stability) = (Some(Arc::new(stability)), None);
         }
         Ok(())
@@ -62,8 +62,9 @@ impl<R: Records> Transaction<'_, R> {
         let lost_segments = Vec::from_iter(applied.flat_map(|repair| repair.lost_segments));
         if !lost_segments.is_empty() {
             let view_version = self.state.membership.version;
-            let edit = |ledger: &mut DiskLedger| ledger.add_losses(view_version, lost_segments);
-            self.state.edit_disk_ledger(self.records, edit)?;
+            let edit =
+                |registry: &mut LossRegistry| registry.add_losses(view_version, lost_segments);
+            self.state.edit_loss_registry(self.records, edit)?;
         }
         Ok(())
     }

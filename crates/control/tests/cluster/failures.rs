@@ -260,3 +260,26 @@ async fn busy_log_combines_proposals_and_loses_none_with_a_relay() {
     proposing.await.unwrap();
     cluster.assert_published(0..2 * proposal_count).await;
 }
+
+/// Other traffic leaves `bytes_per_second` of a follower's link to its heartbeats. No packet is lost.
+async fn assert_saturated_follower_stays_up(bytes_per_second: u32) {
+    let cluster = Cluster::start(5).await;
+    let (leader, follower) = (cluster.find_leader().unwrap(), cluster.list_followers()[0]);
+    cluster.network.limit_link(follower, bytes_per_second);
+    for _ in 0..500 {
+        sleep(Duration::from_millis(10)).await;
+        assert!(cluster.get_view(leader).is_up(follower), "node {follower} is marked down");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn follower_whose_heartbeats_are_slightly_delayed_stays_up() {
+    assert_saturated_follower_stays_up(1000).await;
+}
+
+/// An open bug: see `journal/open-bugs/kb56-saturated-nodes-marked-down.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "is marked down")]
+async fn follower_whose_heartbeats_wait_on_a_saturated_link_stays_up() {
+    assert_saturated_follower_stays_up(20).await;
+}

@@ -1,5 +1,7 @@
 //! Whole control logs on the simulated network and disk. `RUST_LOG=info` shows their events.
 
+mod backups;
+mod barriers;
 mod commands;
 mod failures;
 mod harness;

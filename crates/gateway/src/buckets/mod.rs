@@ -3,6 +3,7 @@
 //! A node contacts only the endpoints that its operator has allowed, and only with the credentials
 //! in the tenant's request, which it keeps no longer than the request.
 
+mod backup;
 mod conditional;
 mod connector;
 mod document;
@@ -14,6 +15,7 @@ mod pending;
 mod socket;
 mod write;
 
+pub use backup::S3Provider;
 pub use endpoint::BucketEndpoint;
 
 use crate::error::{ApiError, Result};

@@ -7,7 +7,7 @@ use crate::{Gateway, GatewayState};
 use axum::{Json, body::Body, extract::State};
 use hashfold_client::api::{ErrorCode, Quotas, Role, TenantRecord, TokenRecord, TokenRequest};
 use hashfold_client::validate_tenant_name;
-use hashfold_control::{self as control, Command, Principal, Tenant, Token, hash_token};
+use hashfold_control::{self as control, Command, Control, Principal, Tenant, Token, hash_token};
 use hashfold_model::{Hash, TenantId};
 use std::time::SystemTime;
 use utoipa_axum::{router::OpenApiRouter, routes};
@@ -92,7 +92,7 @@ async fn create_token(
     // The prefix distinguishes a token from its ID, and lets secret scanners find it.
     let secret = format!("hashfold_{}", hex::encode(rand::random::<[u8; 32]>()));
     let (hash, principal) = (hash_token(&secret), Principal { tenant, role });
-    let created_at_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+    let created_at_ms = read_clock_ms();
     let mut command = Command::CreateToken { hash, principal, created_at_ms };
     if !caller.is_operator() {
         let guard = Command::ExpectTokenCapacity { tenant, hash, limit: MAX_TOKENS_PER_TENANT };
@@ -133,10 +133,30 @@ async fn revoke_token(
     Ok(Json(TokenRecord { is_revoked: true, ..gateway.convert_token(token) }))
 }
 
-fn convert_tenant(Tenant { name, quotas, job_count, totals, .. }: Tenant) -> TenantRecord {
+fn convert_tenant(
+    control: &Control,
+    Tenant { id, name, quotas, job_count, totals, .. }: Tenant,
+) -> TenantRecord {
     let control::Quotas { storage_bytes, unfinished_job_count, queued_step_count } = quotas;
-    let quotas = Quotas { storage_bytes, unfinished_job_count, queued_step_count };
-    TenantRecord { name, quotas, job_count, price: totals.price }
+    let balance = control.get_monthly_balance(id, read_clock_ms());
+    TenantRecord {
+        name,
+        quotas: Quotas {
+            storage_bytes,
+            unfinished_job_count,
+            queued_step_count,
+            ..Quotas::default()
+        },
+        weight: control.get_tenant_weights().get_weight(id),
+        monthly_credits: balance.limit,
+        job_count,
+        price: totals.price,
+        current_month_price: balance.price,
+    }
+}
+
+fn read_clock_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }
 
 /// Get the caller's tenant, or all tenants for the operator
@@ -147,9 +167,8 @@ async fn list_tenants(
 ) -> Result<Json<Vec<TenantRecord>>> {
     gateway.node.control().wait_for_read_barrier().await?;
     let tenants = gateway.node.control().list_tenants().into_iter();
-    Ok(Json(
-        tenants.filter(|tenant| caller.can_see_tenant(tenant.id)).map(convert_tenant).collect(),
-    ))
+    let create_record = |tenant| convert_tenant(gateway.node.control(), tenant);
+    Ok(Json(tenants.filter(|tenant| caller.can_see_tenant(tenant.id)).map(create_record).collect()))
 }
 
 /// Replace a tenant's quotas
@@ -164,12 +183,22 @@ async fn set_quotas(
     body: Body,
 ) -> Result<Json<TenantRecord>> {
     caller.require_operator()?;
-    let Quotas { storage_bytes, unfinished_job_count, queued_step_count } =
+    let Quotas { storage_bytes, unfinished_job_count, queued_step_count, weight, monthly_credits } =
         gateway.read_json(caller.tenant, body).await?;
+    let (weight, max_weight) = (weight.unwrap_or(1), hashfold_model::TenantWeights::MAX_WEIGHT);
+    let Some(weight) = std::num::NonZeroU32::new(weight).filter(|_| weight <= max_weight) else {
+        let message = format!("weight is {weight}, expected 1 to {max_weight}");
+        return Err(ApiError::from_invalid_input(message));
+    };
     let quotas = control::Quotas { storage_bytes, unfinished_job_count, queued_step_count };
     gateway.node.control().wait_for_read_barrier().await?;
     let tenant = gateway.find_tenant(&name)?;
-    caller.propose_command(&gateway, Command::SetQuotas { tenant: tenant.id, quotas }).await?;
+    let commands = vec![
+        Command::SetQuotas { tenant: tenant.id, quotas },
+        Command::SetWeight { tenant: tenant.id, weight },
+        Command::SetMonthlyLimit { tenant: tenant.id, limit: monthly_credits },
+    ];
+    caller.propose_command(&gateway, Command::Batch(commands)).await?;
     gateway.node.control().wait_for_propagation().await;
-    Ok(Json(convert_tenant(Tenant { quotas, ..tenant })))
+    Ok(Json(convert_tenant(gateway.node.control(), gateway.find_tenant(&name)?)))
 }

@@ -110,13 +110,13 @@ async fn ingest_bucket_objects(
     body: Body,
 ) -> Result<Json<Vec<ObjectRecord>>> {
     caller.require_submitter()?;
-    let BucketIngestRequest { bucket, objects, is_input, epoch } =
+    let BucketIngestRequest { bucket, objects, is_input, epoch, position } =
         gateway.read_json(caller.tenant, body).await?;
     check_batch(&objects)?;
     let bucket = gateway.buckets.open_bucket(bucket)?;
     let _permits = gateway.buckets.acquire_permits(caller.tenant).await;
     let uploader = Uploader { tenant: caller.tenant, is_input, client_epoch: epoch };
-    let handles = gateway.ingest_objects(uploader, &bucket, &objects).await?;
+    let handles = gateway.ingest_objects(uploader, &bucket, &objects, position).await?;
     Ok(Json(handles.into_iter().map(Into::into).collect()))
 }
 

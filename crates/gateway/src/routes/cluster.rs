@@ -39,6 +39,8 @@ struct StatusParameters {
 struct StopParameters {
     /// The node to stop. Without it, the verdict holds for any one node.
     node: Option<u32>,
+    /// In place of `node`: the failure domain whose nodes all stop at once.
+    failure_domain: Option<String>,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -111,7 +113,7 @@ async fn get_cluster_status(
     Json(status)
 }
 
-/// Check whether a node can be lost without breaking a promise
+/// Check whether a node or a failure domain can be lost without breaking a promise
 #[utoipa::path(
     get, path = "/v1/cluster/ok-to-stop", params(StopParameters),
     responses((status = 200, body = StopVerdict))
@@ -119,13 +121,28 @@ async fn get_cluster_status(
 async fn check_stop(
     State(gateway): State<Gateway>,
     caller: Caller,
-    Query(StopParameters { node }): Query<StopParameters>,
+    Query(StopParameters { node, failure_domain }): Query<StopParameters>,
 ) -> Result<Json<StopVerdict>> {
     caller.require_monitor()?;
-    let reasons = gateway.node.maintenance.list_stop_blockers(node).await;
+    let maintenance = &gateway.node.maintenance;
+    let reasons = match failure_domain.as_deref() {
+        None => maintenance.list_stop_blockers(node).await,
+        Some(name) if name.is_empty() || node.is_some() => {
+            return Err(ApiError::from_invalid_input(
+                "failure_domain is empty, or node is set too",
+            ));
+        }
+        Some(name) => maintenance.list_domain_stop_blockers(name).await,
+    };
     let view = gateway.node.control().subscribe_view().borrow().clone();
     if let Some(node) = node.filter(|node| view.find_member(*node).is_none()) {
         return Err(ApiError::from(ControlError::from(Rejection::UnknownNode(node))));
+    }
+    if let Some(name) = failure_domain
+        && !view.members().iter().any(|member| member.failure_domain == name)
+    {
+        let message = format!("no node has the failure domain {:?}", format!("{name:.200}"));
+        return Err(ApiError::new(ErrorCode::NotFound, message));
     }
     Ok(Json(StopVerdict { is_ok: reasons.is_empty(), reasons }))
 }

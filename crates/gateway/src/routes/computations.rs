@@ -42,7 +42,7 @@ async fn lookup_results(
         let message = format!("{} hashes exceed the limit {MAX_HASH_COUNT}", hashes.len());
         return Err(ApiError::new(ErrorCode::TooLarge, message));
     }
-    let answers = gateway.node.jobs.lookup_results(caller.tenant, &hashes).await;
+    let answers = gateway.node.jobs.lookup_readable_results(caller.tenant, &hashes).await;
     let answers = answers.map_err(|error| ApiError::from_job_error(error, "the lookup"))?;
     if formats.is_response_binary {
         let statuses: Vec<_> = answers.into_iter().map(|answer| answer.status).collect();
@@ -94,7 +94,7 @@ async fn lookup_result(
     formats: Formats,
     Path(computation): Path<Hash>,
 ) -> Result<Response> {
-    let answers = gateway.node.jobs.lookup_results(caller.tenant, &[computation]).await;
+    let answers = gateway.node.jobs.lookup_readable_results(caller.tenant, &[computation]).await;
     let answer = answers.and_then(|mut answers| answers.pop().ok_or(JobError::NotFound));
     create_answer_response(formats, computation, answer)
 }
@@ -111,7 +111,8 @@ async fn evaluate_step(
     Path(computation): Path<Hash>,
 ) -> Result<Response> {
     gateway.write_limiter.admit_request(caller.tenant)?;
-    let answer = gateway.node.jobs.evaluate_step(caller.tenant, computation).await;
+    let scope = gateway.select_step_scope(caller, computation).await?;
+    let answer = gateway.node.jobs.evaluate_step(scope, computation).await;
     create_step_response(formats, computation, answer)
 }
 
@@ -137,8 +138,8 @@ async fn verify_step(
     Query(VerificationParameters { ancestry }): Query<VerificationParameters>,
 ) -> Result<Response> {
     gateway.write_limiter.admit_request(caller.tenant)?;
-    let answer =
-        gateway.node.jobs.verify_step(caller.tenant, computation, ancestry.unwrap_or(false)).await;
+    let scope = gateway.select_step_scope(caller, computation).await?;
+    let answer = gateway.node.jobs.verify_step(scope, computation, ancestry.unwrap_or(false)).await;
     Ok(mark_single_node_check(&gateway, create_step_response(formats, computation, answer)?))
 }
 

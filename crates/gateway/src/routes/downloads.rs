@@ -63,13 +63,13 @@ impl GatewayState {
         statuses.into_iter().zip(hashes).map(convert_item).collect()
     }
 
-    /// Like [`Self::locate_objects`], but an object whose record may be lost is an error.
+    /// Like [`Self::locate_objects`], also for shared jobs' objects. One whose record may be lost is an error.
     pub(crate) async fn locate_downloads(
         &self,
         tenant: TenantId,
         hashes: &[Hash],
     ) -> Result<Vec<Option<Location>>> {
-        let statuses = self.node.storage.locate_current_objects(tenant, hashes).await;
+        let statuses = self.node.retention.locate_readable_objects(tenant, hashes).await;
         statuses
             .into_iter()
             .zip(hashes)

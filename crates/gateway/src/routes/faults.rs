@@ -52,8 +52,8 @@ fn find_affected_outputs(
         causes.push(faults);
     }
     let mut outputs = Vec::new();
-    for label in graph.labels().iter().filter(|label| label.is_output) {
-        let (name, computation) = (label.name.clone(), hashes[label.step as usize]);
+    for label in graph.labels().iterate_outputs() {
+        let (name, computation) = (label.name.to_owned(), hashes[label.step as usize]);
         let output = AffectedOutput { job, name, computation };
         outputs.extend(causes[label.step as usize].iter().map(|index| (*index, output.clone())));
     }

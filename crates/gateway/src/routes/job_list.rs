@@ -66,7 +66,7 @@ fn is_match(caller: Caller, query: &JobQuery, entry: &JobEntry) -> bool {
 }
 
 /// Reads the tenant's jobs, newest first, until `limit` of them match.
-fn scan_jobs(
+pub(super) fn scan_jobs(
     control: &Control,
     (caller, tenant): (Caller, TenantId),
     query: &JobQuery,

@@ -4,7 +4,7 @@ use super::billing::convert_usage;
 use super::computations::mark_single_node_check;
 use crate::authentication::Caller;
 use crate::error::{ApiError, Result};
-use crate::extract::{Formats, Path, Query};
+use crate::extract::{Formats, Path, Query, create_binary_response};
 use crate::limits::Reservation;
 use crate::{Gateway, GatewayState};
 use axum::response::{IntoResponse, Response};
@@ -12,11 +12,11 @@ use axum::{Json, body::Body, extract::State, http::StatusCode};
 use bytes::Bytes;
 use hashfold_client::api::{
     Answer, AnswerRecord, AnswerStatus, ErrorCode, JobReport, JobReportRecord, JobState, JobStatus,
-    JobSummary, Milestone, validate_label,
+    JobSummary, Milestone, binary, validate_label,
 };
 use hashfold_client::graph_file::{GraphFile, GraphFileError, Retention};
 use hashfold_control::JobTotals;
-use hashfold_model::{JobId, Set, TenantId};
+use hashfold_model::{Hash, JobId, Priority, Set, TenantId};
 use hashfold_node::{self as node, GraphChanges, JobError, JobOptions};
 use serde::Deserialize;
 use std::time::Duration;
@@ -48,20 +48,15 @@ impl GatewayState {
             status.totals;
         let control = self.node.control();
         let recorded_step_count = match status.state {
-            node::JobState::Failed | node::JobState::Cancelled => {
+            JobState::Failed | JobState::Cancelled => {
                 control.get_finished_step_count(status.job).unwrap_or_default()
             }
             _ => None,
         };
         JobStatus {
             job,
-            state: match status.state {
-                node::JobState::Pending => JobState::Pending,
-                node::JobState::Running => JobState::Running,
-                node::JobState::Succeeded => JobState::Succeeded,
-                node::JobState::Failed => JobState::Failed,
-                node::JobState::Cancelled => JobState::Cancelled,
-            },
+            state: status.state,
+            is_accepted: status.is_accepted,
             step_count,
             finished_step_count: recorded_step_count.unwrap_or(status.finished_step_count),
             execution_count,
@@ -76,6 +71,8 @@ impl GatewayState {
             is_released: control.is_job_released(status.tenant, status.job) == Ok(true),
             tenant: control.get_tenant(status.tenant).map(|tenant| tenant.name).unwrap_or_default(),
             label: status.label,
+            priority: status.priority,
+            attachments: status.attachments,
         }
     }
 }
@@ -141,13 +138,34 @@ impl GatewayState {
         formats: Formats,
         retain: Option<Retention>,
     ) -> Result<Submission> {
+        let body = self.read_graph_body(tenant, body, formats).await?;
+        self.convert_submission(tenant, body, formats, retain).await
+    }
+
+    pub(super) async fn read_graph_body(
+        &self,
+        tenant: TenantId,
+        body: Body,
+        formats: Formats,
+    ) -> Result<(Bytes, Reservation)> {
+        let limit_bytes = match formats.is_request_binary {
+            true => self.options.max_graph_bytes,
+            false => self.options.max_graph_file_bytes,
+        };
+        self.read_body(tenant, body, limit_bytes).await
+    }
+
+    pub(super) async fn convert_submission(
+        &self,
+        tenant: TenantId,
+        (bytes, _reservation): (Bytes, Reservation),
+        formats: Formats,
+        retain: Option<Retention>,
+    ) -> Result<Submission> {
         if formats.is_request_binary {
-            let (description, _reservation) =
-                self.read_body(tenant, body, self.options.max_graph_bytes).await?;
-            return Ok(Submission { description, graph_file: None, _reservation });
+            return Ok(Submission { description: bytes, graph_file: None, _reservation });
         }
-        let (bytes, _reservation) =
-            self.read_body(tenant, body, self.options.max_graph_file_bytes).await?;
+        let bytes = self.resolve_ref_lines(tenant, bytes).await?;
         let retention = retain.unwrap_or_default();
         let encode_graph = move |file: GraphFile<'_>| match file.step_count() {
             0 => {
@@ -181,7 +199,10 @@ impl GatewayState {
             job,
             tenant,
             label: None,
-            state: if is_success { node::JobState::Succeeded } else { node::JobState::Failed },
+            priority: Priority::default(),
+            attachments: None,
+            state: if is_success { JobState::Succeeded } else { JobState::Failed },
+            is_accepted: false,
             totals: JobTotals {
                 step_count,
                 memo_hit_count: outputs.len() as u64,
@@ -189,6 +210,7 @@ impl GatewayState {
             },
             finished_step_count: step_count,
             waiting_for: None,
+            step_failure: None,
             coordinator: self.node.transport().get_local_index(),
             submitted_at_ms: now_ms,
             finished_at_ms: Some(now_ms),
@@ -233,6 +255,9 @@ impl GatewayState {
 }
 
 fn create_report_response(formats: Formats, report: &JobReport) -> Response {
+    if formats.is_response_binary && formats.reply_version == 1 {
+        return create_binary_response(binary::encode_version_1_report(report));
+    }
     formats.create_response(report, |JobReport { status, outputs, .. }| JobReportRecord {
         status: status.clone(),
         outputs: outputs.iter().map(AnswerRecord::from).collect(),
@@ -261,6 +286,12 @@ struct SubmissionParameters {
     expire_after_ms: Option<u64>,
     /// A name of up to 200 bytes by which the job is found.
     label: Option<String>,
+    /// The job's precedence among its tenant's jobs: `low`, `normal` (the default) or `high`.
+    #[param(value_type = Option<String>)]
+    priority: Option<Priority>,
+    /// The hash of a stored tree that the job retains, such as its script. It enters no other hash.
+    #[param(value_type = Option<String>)]
+    attachments: Option<Hash>,
     /// For clients of this release: the binary body is the graph's difference from this job's.
     /// After `not_found`, send the whole graph.
     #[param(value_type = Option<String>)]
@@ -290,6 +321,8 @@ async fn submit_job(
         budget,
         expire_after_ms,
         label,
+        priority,
+        attachments,
         base,
     } = parameters;
     label.as_deref().map(validate_label).transpose().map_err(ApiError::from_invalid_input)?;
@@ -303,6 +336,8 @@ async fn submit_job(
         requires_acceptance,
         expire_after_ms,
         label,
+        priority: priority.unwrap_or_default(),
+        attachments,
         ..JobOptions::default()
     };
     if requires_acceptance || execute_twice {
@@ -351,9 +386,17 @@ async fn submit_job(
     Ok(if execute_twice { mark_single_node_check(&gateway, response) } else { response })
 }
 
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+struct PrefixParameters {
+    /// The size of the graph file, for which the node prepares its memory. The body may then be empty.
+    file_bytes: Option<u64>,
+}
+
 /// Compile the procedures of the first steps of a graph that is about to be submitted
 #[utoipa::path(
-    post, path = "/v1/jobs/{job}/prefix", params(("job" = String, Path)),
+    post, path = "/v1/jobs/{job}/prefix", params(("job" = String, Path), PrefixParameters),
     request_body(content((String = "application/vnd.hashfold.binary"))),
     responses((status = 204))
 )]
@@ -361,13 +404,17 @@ async fn submit_prefix(
     State(gateway): State<Gateway>,
     caller: Caller,
     Path(job): Path<JobId>,
+    Query(PrefixParameters { file_bytes }): Query<PrefixParameters>,
     body: Body,
 ) -> Result<StatusCode> {
     caller.require_submitter()?;
     gateway.write_limiter.admit_request(caller.tenant)?;
     let (description, _reservation) =
         gateway.read_body(caller.tenant, body, MAX_PREFIX_BYTES).await?;
-    gateway.node.start_prefix(caller.tenant, &description).map_err(convert_error(job))?;
+    file_bytes.inspect(|size_bytes| gateway.node.expect_graph_file(*size_bytes));
+    if file_bytes.is_none() || !description.is_empty() {
+        gateway.node.start_prefix(caller.tenant, &description).map_err(convert_error(job))?;
+    }
     Ok(StatusCode::NO_CONTENT)
 }
 
@@ -394,10 +441,10 @@ async fn get_job_report(
     Path(job): Path<JobId>,
     Query(WaitParameters { wait, timeout_ms }): Query<WaitParameters>,
 ) -> Result<Response> {
-    let (_, stored_id) = gateway.resolve_job(caller, job).await?;
+    let (_, stored_id, reader) = gateway.resolve_readable_job(caller, job).await?;
     let milestone = wait.unwrap_or(Milestone::Finished);
-    let report = gateway.node.jobs.wait_for_report(caller.tenant, stored_id);
-    let report = gateway.poll_job(caller.tenant, (job, stored_id), milestone, timeout_ms, report);
+    let report = gateway.node.jobs.wait_for_report(reader, stored_id);
+    let report = gateway.poll_job(reader, (job, stored_id), milestone, timeout_ms, report);
     Ok(create_report_response(formats, &report.await.map_err(convert_error(job))?))
 }
 
@@ -411,7 +458,7 @@ async fn get_job_status(
     caller: Caller,
     Path(job): Path<JobId>,
 ) -> Result<Json<JobStatus>> {
-    let (tenant, stored_id) = gateway.resolve_job(caller, job).await?;
+    let (tenant, stored_id, _) = gateway.resolve_readable_job(caller, job).await?;
     let status = gateway.node.jobs.get_job_status(tenant, stored_id).await;
     Ok(Json(gateway.convert_status(job, status.map_err(convert_error(job))?)))
 }
@@ -461,13 +508,14 @@ async fn get_job_summary(
     caller: Caller,
     Path(job): Path<JobId>,
 ) -> Result<Response> {
-    let (tenant, stored_id) = gateway.resolve_job(caller, job).await?;
+    let (tenant, stored_id, _) = gateway.resolve_readable_job(caller, job).await?;
     let status =
         gateway.node.jobs.get_job_status(tenant, stored_id).await.map_err(convert_error(job))?;
     let (mut outputs, mut usage, mut failure_kinds) = Default::default();
+    let mut step_failure = status.step_failure.clone();
     if status.finished_at_ms.is_some() {
         let report = gateway.node.jobs.wait_for_report(tenant, stored_id).await;
-        node::JobReport { outputs, usage, failure_kinds, .. } =
+        node::JobReport { outputs, usage, failure_kinds, step_failure, .. } =
             report.map_err(convert_error(job))?;
     }
     let summary = JobSummary {
@@ -476,6 +524,7 @@ async fn get_job_summary(
         failed_output_count: outputs.iter().filter(|answer| answer.get_result().is_none()).count()
             as u64,
         failures: select_failures(&outputs, &failure_kinds),
+        step_failure,
     };
     Ok(Json(summary).into_response())
 }

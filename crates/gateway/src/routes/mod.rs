@@ -1,9 +1,11 @@
 //! The routes, and the OpenAPI description that is derived from them.
 
 mod administration;
+mod backups;
 mod billing;
 mod buckets;
 mod cluster;
+mod comparison;
 mod computations;
 mod downloads;
 mod faults;
@@ -12,8 +14,11 @@ mod jobs;
 mod monitoring;
 mod provenance;
 mod receipts;
+mod refs;
+mod shares;
 mod storage;
 mod storage_policy;
+mod tenant_usage;
 mod uploads;
 
 use crate::Gateway;
@@ -45,29 +50,43 @@ fn create_public_routes() -> OpenApiRouter<Gateway> {
         .merge(monitoring::create_local_routes())
 }
 
-fn create_authenticated_routes() -> OpenApiRouter<Gateway> {
+/// The routes that keep working while a synchronous backup is delayed. None shows a step's result.
+fn create_storage_and_operator_routes() -> OpenApiRouter<Gateway> {
     OpenApiRouter::new()
         .merge(uploads::create_routes())
         .merge(downloads::create_routes())
         .merge(buckets::create_routes())
+        .merge(refs::create_routes())
+        .merge(shares::create_routes())
         .merge(storage::create_routes())
+        .merge(tenant_usage::create_routes())
+        .merge(monitoring::create_routes())
+        .merge(administration::create_routes())
+        .merge(cluster::create_routes())
+        .merge(storage_policy::create_routes())
+        .merge(backups::create_routes())
+}
+
+fn create_result_routes() -> OpenApiRouter<Gateway> {
+    OpenApiRouter::new()
         .merge(jobs::create_routes())
         .merge(job_list::create_routes())
         .merge(computations::create_routes())
         .merge(receipts::create_routes())
         .merge(provenance::create_routes())
+        .merge(comparison::create_routes())
         .merge(faults::create_routes())
         .merge(billing::create_routes())
-        .merge(monitoring::create_routes())
-        .merge(administration::create_routes())
-        .merge(cluster::create_routes())
-        .merge(storage_policy::create_routes())
 }
 
 pub(crate) fn create_router(gateway: Gateway) -> Router {
     let authentication = middleware::from_fn_with_state(gateway.clone(), authenticate_request);
     let isolation = middleware::from_fn_with_state(gateway.clone(), end_isolated_request);
-    let authenticated_routes = Router::from(create_authenticated_routes())
+    let backup =
+        middleware::from_fn_with_state(gateway.clone(), backups::wait_for_synchronous_backup);
+    let authenticated_routes = Router::from(create_result_routes())
+        .route_layer(backup)
+        .merge(Router::from(create_storage_and_operator_routes()))
         .route_layer(isolation)
         .route_layer(authentication);
     Router::from(create_public_routes())
@@ -86,7 +105,10 @@ pub(crate) fn create_router(gateway: Gateway) -> Router {
 
 /// The OpenAPI description of every route.
 pub fn describe_api() -> openapi::OpenApi {
-    let mut api = create_public_routes().merge(create_authenticated_routes()).into_openapi();
+    let mut api = create_public_routes()
+        .merge(create_storage_and_operator_routes())
+        .merge(create_result_routes())
+        .into_openapi();
     let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     api.components.get_or_insert_default().add_security_scheme("token", scheme);
     let error = ResponseBuilder::new()

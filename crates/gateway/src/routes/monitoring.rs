@@ -24,29 +24,39 @@ pub fn create_local_routes() -> OpenApiRouter<Gateway> {
 
 /// Turns cumulative samples into intervals. A report can arrive late, so whatever exceeds an
 /// interval's capacity moves to the intervals before it.
-fn compute_intervals(samples: &[TimelineSample], slot_count: u64) -> Vec<TimelineInterval> {
+fn compute_intervals(
+    samples: &[TimelineSample],
+    unknown_us: u64,
+    slot_count: u64,
+) -> Vec<TimelineInterval> {
     // A sample assumes that running steps go on, and a later one may show that they did not.
     let mut samples = samples.to_vec();
     for index in (1..samples.len()).rev() {
         samples[index - 1].executing_us =
             samples[index - 1].executing_us.min(samples[index].executing_us);
     }
-    let (mut executing_us, mut waiting_us) = (0, 0);
+    let (mut executing_us, mut waiting_us, mut queued_us) = (0, 0, 0);
     let mut intervals = Vec::with_capacity(samples.len());
     for (index, sample) in samples.iter().enumerate().rev() {
         let previous = index.checked_sub(1).map(|index| samples[index]).unwrap_or_default();
         executing_us += sample.executing_us.saturating_sub(previous.executing_us);
         waiting_us += sample.waiting_us.saturating_sub(previous.waiting_us);
-        let (start_us, end_us) = (previous.elapsed_us, sample.elapsed_us);
+        queued_us += sample.queued_us.saturating_sub(previous.queued_us);
+        let (start_us, end_us) = (previous.elapsed_us.max(unknown_us), sample.elapsed_us);
         if end_us <= start_us {
             continue;
         }
         let capacity_us = (end_us - start_us) * slot_count;
         let executed_us = executing_us.min(capacity_us);
-        let time =
-            SlotTime::new(executed_us, waiting_us.min(capacity_us - executed_us), capacity_us);
+        let time = SlotTime::new(
+            executed_us,
+            waiting_us.min(capacity_us - executed_us),
+            queued_us,
+            capacity_us,
+        );
         executing_us -= time.executing_us;
         waiting_us -= time.waiting_us;
+        queued_us -= time.queued_us;
         let finished_step_count = sample.finished_step_count;
         intervals.push(TimelineInterval { start_us, end_us, time, finished_step_count });
     }
@@ -55,7 +65,9 @@ fn compute_intervals(samples: &[TimelineSample], slot_count: u64) -> Vec<Timelin
 }
 
 fn convert_timeline(timeline: node::Timeline) -> Timeline {
-    let node::Timeline { slot_count, planning_us, duration_us, samples, nodes } = timeline;
+    let node::Timeline { slot_count, planning_us, duration_us, unknown_us, samples, nodes } =
+        timeline;
+    let known_us = duration_us.saturating_sub(unknown_us);
     let nodes = nodes.iter().map(|totals| NodeTotals {
         node: totals.node,
         slot_count: totals.slot_count,
@@ -63,19 +75,22 @@ fn convert_timeline(timeline: node::Timeline) -> Timeline {
         time: SlotTime::new(
             totals.executing_us,
             totals.waiting_us,
-            duration_us * u64::from(totals.slot_count),
+            totals.queued_us,
+            known_us * u64::from(totals.slot_count),
         ),
         transferred_bytes: totals.transferred_bytes,
     });
     let nodes: Vec<_> = nodes.collect();
     let executing_us = nodes.iter().map(|node| node.time.executing_us).sum();
     let waiting_us = nodes.iter().map(|node| node.time.waiting_us).sum();
+    let queued_us = nodes.iter().map(|node| node.time.queued_us).sum();
     Timeline {
         slot_count,
         planning_us,
         duration_us,
-        totals: SlotTime::new(executing_us, waiting_us, duration_us * slot_count),
-        intervals: compute_intervals(&samples, slot_count),
+        unknown_us,
+        totals: SlotTime::new(executing_us, waiting_us, queued_us, known_us * slot_count),
+        intervals: compute_intervals(&samples, unknown_us, slot_count),
         nodes,
     }
 }
@@ -90,7 +105,7 @@ async fn get_job_timeline(
     caller: Caller,
     Path(job): Path<JobId>,
 ) -> Result<Json<Timeline>> {
-    let (tenant, stored_id) = gateway.resolve_job(caller, job).await?;
+    let (tenant, stored_id, _) = gateway.resolve_readable_job(caller, job).await?;
     let timeline = gateway.node.jobs.get_job_timeline(tenant, stored_id).await;
     Ok(Json(convert_timeline(timeline.map_err(convert_error(job))?)))
 }
@@ -124,9 +139,9 @@ mod tests {
     fn a_late_report_fills_the_intervals_before_it() {
         let samples =
             [(10, 0, 4), (20, 0, 4), (30, 25, 4)].map(|(elapsed_us, executing_us, waiting_us)| {
-                TimelineSample { elapsed_us, executing_us, waiting_us, finished_step_count: 0 }
+                TimelineSample { elapsed_us, executing_us, waiting_us, ..TimelineSample::default() }
             });
-        let times = compute_intervals(&samples, 1).into_iter().map(|interval| interval.time);
+        let times = compute_intervals(&samples, 0, 1).into_iter().map(|interval| interval.time);
         let times: Vec<_> =
             times.map(|time| (time.executing_us, time.waiting_us, time.idle_us)).collect();
         assert_eq!(times, [(5, 4, 1), (10, 0, 0), (10, 0, 0)]);

@@ -77,12 +77,13 @@ async fn list_sources(
     caller: Caller,
     Path(computation): Path<Hash>,
 ) -> Result<Json<Vec<SourceRecord>>> {
-    let graph = gateway.load_ancestry(caller.tenant, computation).await?;
+    let scope = gateway.select_step_scope(caller, computation).await?;
+    let graph = gateway.load_ancestry(scope, computation).await?;
     let mut objects = StoredObjects::default();
-    gateway.load_stored_objects(caller.tenant, &graph, &mut objects).await?;
+    gateway.load_stored_objects(scope.tenant, &graph, &mut objects).await?;
     let list_records = move || {
         let names: Map<_, _> =
-            graph.labels().iter().rev().map(|label| (label.step, &label.name)).collect();
+            graph.labels().iter().rev().map(|label| (label.step, label.name)).collect();
         let sources = Provenance::new(&graph, &objects).list_sources().into_iter();
         let records = sources.map(|source| {
             let Handle { kind, size, hash } = source.object;
@@ -122,7 +123,7 @@ async fn list_uses(
             let hashes = if outputs.is_empty() { Vec::new() } else { graph.compute_hashes() };
             uses.extend(outputs.into_iter().map(|label| UseRecord {
                 job,
-                name: label.name.clone(),
+                name: label.name.to_owned(),
                 computation: hashes[label.step as usize],
             }));
             (uses, objects)
@@ -143,10 +144,10 @@ async fn list_differences(
     caller: Caller,
     Path((job, other_job)): Path<(JobId, JobId)>,
 ) -> Result<Json<Vec<DifferenceRecord>>> {
-    let (_, job) = gateway.resolve_job(caller, job).await?;
-    let first = gateway.load_job_graph(caller.tenant, job).await?;
-    let (_, other_job) = gateway.resolve_job(caller, other_job).await?;
-    let second = gateway.load_job_graph(caller.tenant, other_job).await?;
+    let (_, job, reader) = gateway.resolve_readable_job(caller, job).await?;
+    let first = gateway.load_job_graph(reader, job).await?;
+    let (_, other_job, reader) = gateway.resolve_readable_job(caller, other_job).await?;
+    let second = gateway.load_job_graph(reader, other_job).await?;
     let differences = gateway.run_blocking(move || find_first_differences(&first, &second)).await;
     let records = differences.into_iter().map(|difference| {
         let [first_computation, second_computation] = difference.computations;

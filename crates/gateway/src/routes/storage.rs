@@ -73,10 +73,16 @@ async fn release_job(
     caller.require_submitter()?;
     let (_, stored_id) = gateway.resolve_job(caller, job).await?;
     let result = gateway.node.retention.release_job(caller.tenant, stored_id).await;
-    Ok(Json(ReleaseRecord { job, removed_bytes: result.map_err(convert_error(job))? }))
+    let removed_bytes = result.map_err(convert_error(job))?;
+    let is_deferred = !gateway.node.control().is_job_released(caller.tenant, stored_id)?;
+    Ok(Json(ReleaseRecord { job, removed_bytes, is_deferred }))
 }
 
-fn create_record((hash, status): (Hash, DeletionStatus)) -> DeletionRecord {
+fn create_record(
+    gateway: &GatewayState,
+    caller: Caller,
+    (hash, status): (Hash, DeletionStatus),
+) -> DeletionRecord {
     let (status, reason) = match status {
         DeletionStatus::Deleted => (DeletionState::Deleted, None),
         DeletionStatus::NotFound => (DeletionState::NotFound, None),
@@ -89,10 +95,18 @@ fn create_record((hash, status): (Hash, DeletionStatus)) -> DeletionRecord {
         DeletionStatus::UploadedLater => {
             (DeletionState::Kept, Some("it was uploaded again during the deletion".into()))
         }
+        DeletionStatus::NamedByRef(ordinal) => {
+            let reason = match gateway.node.control().read_ref_root(caller.tenant, ordinal) {
+                Ok(version) => format!("ref {}@{} names it", version.name, version.number),
+                Err(_) => "a ref names it".into(),
+            };
+            (DeletionState::Kept, Some(reason))
+        }
         DeletionStatus::EntryOf(tree) => {
             (DeletionState::Kept, Some(format!("tree {tree} contains it")))
         }
     };
+    let reason = reason.map(|reason| gateway.translate_job_ids(caller, &reason));
     DeletionRecord { hash, status, reason }
 }
 
@@ -106,11 +120,7 @@ impl GatewayState {
         let statuses =
             self.node.retention.delete_uploads(caller.tenant, hashes, recursive, epoch).await;
         let statuses = statuses.map_err(|error| ApiError::from_job_error(error, "the tenant"))?;
-        let records = statuses.into_iter().map(create_record).map(|record| {
-            let reason = record.reason.map(|reason| self.translate_job_ids(caller, &reason));
-            DeletionRecord { reason, ..record }
-        });
-        Ok(records.collect())
+        Ok(statuses.into_iter().map(|status| create_record(self, caller, status)).collect())
     }
 }
 

@@ -50,6 +50,12 @@ pub enum TenantCommand {
         /// The most steps in unfinished jobs
         #[arg(long, value_name = "N")]
         queued_step_count: Option<u64>,
+        /// The tenant's share of the cluster relative to other tenants, up to 1000 [default: 1]
+        #[arg(long, value_name = "N")]
+        weight: Option<u32>,
+        /// The most credits for the jobs that are submitted in one calendar month, in UTC
+        #[arg(long, value_name = "N")]
+        monthly_credits: Option<u64>,
     },
 }
 
@@ -62,14 +68,25 @@ fn format_token(record: &TokenRecord) -> String {
     format!("{}  {}  {}  {state}", record.id, record.tenant, record.role.as_str())
 }
 
-fn format_tenant(TenantRecord { name, quotas, job_count, price, .. }: &TenantRecord) -> String {
+fn format_tenant(record: &TenantRecord) -> String {
+    let TenantRecord {
+        name,
+        quotas,
+        weight,
+        monthly_credits,
+        job_count,
+        price,
+        current_month_price,
+    } = record;
     let format_quota = |quota: Option<u64>| quota.map_or("unlimited".into(), |n| n.to_string());
     format!(
-        "{name}: {job_count} jobs, {price} credits; quotas: storage_bytes {}, \
-         unfinished_job_count {}, queued_step_count {}",
+        "{name}: {job_count} jobs, {price} credits, {current_month_price} this month; quotas: \
+         storage_bytes {}, unfinished_job_count {}, queued_step_count {}, weight {weight}, \
+         monthly_credits {}",
         format_quota(quotas.storage_bytes),
         format_quota(quotas.unfinished_job_count.map(u64::from)),
         format_quota(quotas.queued_step_count),
+        format_quota(*monthly_credits),
     )
 }
 
@@ -108,8 +125,16 @@ impl Context {
                 storage_bytes,
                 unfinished_job_count,
                 queued_step_count,
+                weight,
+                monthly_credits,
             } => {
-                let quotas = Quotas { storage_bytes, unfinished_job_count, queued_step_count };
+                let quotas = Quotas {
+                    storage_bytes,
+                    unfinished_job_count,
+                    queued_step_count,
+                    weight,
+                    monthly_credits,
+                };
                 vec![self.client.set_quotas(&name, &quotas).await?]
             }
         };

@@ -6,10 +6,10 @@ use crate::destination::{OutputFile, describe_write_error, is_standard_output};
 use anyhow::{Context as _, Result, ensure};
 use clap::Subcommand;
 use futures::TryStreamExt;
-use hashfold_audit::{BundleWriter, Envelope, Manifest, Receipt, list_contents};
+use hashfold_audit::{BundleWriter, Envelope, Manifest, Receipt, list_ancestry, list_contents};
 use hashfold_client::Download;
-use hashfold_client::api::{Answer, SourceRecord};
-use hashfold_model::{Hash, JobId, Kind, Set, Tree};
+use hashfold_client::api::{Answer, AnswerStatus, OutputComparison, SourceRecord, ValueChanges};
+use hashfold_model::{Hash, JobId, Kind, Limits, Object, Set, StepIndex, Tree};
 use indicatif::HumanBytes;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
@@ -26,7 +26,8 @@ pub enum AuditCommand {
         /// The bundle file to write, or - for standard output
         #[arg(short, long, value_name = "BUNDLE")]
         output: PathBuf,
-        /// Include every step that it depends on, with their sources, instead of its inputs
+        /// Include every step that it depends on, with their sources, instead of its inputs. A failed
+        /// step needs this
         #[arg(long)]
         ancestry: bool,
     },
@@ -35,7 +36,13 @@ pub enum AuditCommand {
     /// List the outputs, of all jobs, that depend on a stored object
     Uses { hash: Hash },
     /// List the first steps that differ between two jobs
-    Diff { first_job: JobId, second_job: JobId },
+    Diff {
+        first_job: JobId,
+        second_job: JobId,
+        /// Say instead which outputs changed, where, by how much and why
+        #[arg(long)]
+        values: bool,
+    },
 }
 
 impl Context {
@@ -60,6 +67,20 @@ impl Context {
                     self.export_step(computation, ancestry, &output).await?;
                     if is_standard_output(&output) {
                         return Ok(ExitStatus::Success);
+                    }
+                } else if let Ok(Answer { status: AnswerStatus::Failed(_), .. }) = answer {
+                    if ancestry {
+                        self.export_failure(computation, &output).await?;
+                        eprintln!(
+                            "note: the bundle has no receipt, and `replay` repeats the failure"
+                        );
+                        if is_standard_output(&output) {
+                            return Ok(ExitStatus::StepFailed);
+                        }
+                    } else {
+                        eprintln!(
+                            "note: a failed step has no receipt; pass --ancestry to export it"
+                        );
                     }
                 }
                 return self.print_answer(computation, answer);
@@ -89,7 +110,12 @@ impl Context {
                     })?;
                 }
             }
-            AuditCommand::Diff { first_job, second_job } => {
+            AuditCommand::Diff { first_job, second_job, values: true } => {
+                for record in client.compare_outputs(first_job, second_job).await? {
+                    output.write_record(&record, || format_comparison(&record))?;
+                }
+            }
+            AuditCommand::Diff { first_job, second_job, values: false } => {
                 for record in client.list_differences(first_job, second_job).await? {
                     output.write_record(&record, || {
                         format!("{}: {}", record.name, record.causes.join(", "))
@@ -107,23 +133,44 @@ impl Context {
         covers_ancestry: bool,
         path: &Path,
     ) -> Result<()> {
-        let describe_error = || describe_write_error(path);
         let file = OutputFile::create(path)?;
         let envelope: Envelope =
             serde_json::from_value(self.client.create_receipt(computation).await?)?;
         let (receipt, _) = Receipt::from_envelope(&envelope)?;
         ensure!(receipt.computation == computation, "the receipt is for {}", receipt.computation);
         let graph = self.client.get_ancestry(computation).await?;
-        let (objects, stored_hashes) = list_contents(&graph, &receipt, covers_ancestry);
+        let contents = list_contents(&graph, &receipt, covers_ancestry);
+        drop(graph);
+        let manifest = Manifest::Result { receipt: envelope, covers_ancestry };
+        self.write_bundle(file, path, contents, &manifest).await
+    }
 
+    async fn export_failure(&self, failed_computation: Hash, path: &Path) -> Result<()> {
+        let file = OutputFile::create(path)?;
+        let graph = self.client.get_ancestry(failed_computation).await?;
+        let limits = (0..graph.step_count() as StepIndex).map(|step| graph.get_limits(step));
+        let limits = limits.reduce(Limits::combine_maximum).unwrap_or_default();
+        let contents = list_ancestry(&graph, failed_computation);
+        self.write_bundle(file, path, contents, &Manifest::Failure { failed_computation, limits })
+            .await
+    }
+
+    async fn write_bundle(
+        &self,
+        file: OutputFile,
+        path: &Path,
+        (objects, stored_hashes): (Vec<Object>, Vec<Hash>),
+        manifest: &Manifest,
+    ) -> Result<()> {
+        let describe_error = || describe_write_error(path);
         let mut writer = BundleWriter::new(file).with_context(describe_error)?;
         objects
             .iter()
             .try_for_each(|object| writer.write_object(object))
             .with_context(describe_error)?;
-        drop((graph, objects));
+        drop(objects);
         let writer = self.export_closures(stored_hashes, writer, path).await?;
-        let file = writer.finish(&Manifest { receipt: envelope, covers_ancestry });
+        let file = writer.finish(manifest);
         file.and_then(OutputFile::commit).with_context(describe_error)
     }
 
@@ -163,4 +210,37 @@ impl Context {
 
 fn has_value(answer: &Answer) -> bool {
     answer.get_result().is_some()
+}
+
+fn format_comparison(
+    OutputComparison { name, change, causes, values }: &OutputComparison,
+) -> String {
+    let mut text = format!("{name}: {}", format!("{change:?}").to_lowercase());
+    if let Some(values) = values {
+        let ValueChanges {
+            shapes,
+            changed_count,
+            nan_change_count,
+            max_difference,
+            ranges,
+            is_complete,
+        } = values;
+        let scope = if *is_complete { "" } else { "in the compared part, " };
+        text += &format!("; {scope}{changed_count} values differ");
+        if changed_count > nan_change_count {
+            text += &format!(", by up to {max_difference:e}");
+        }
+        if *nan_change_count > 0 {
+            text += &format!("; {nan_change_count} of them are NaN in one job");
+        }
+        for range in ranges {
+            text += &format!("; {} from {} to {}", range.dimension, range.first, range.last);
+        }
+        if let [first, second] = &shapes[..]
+            && first != second
+        {
+            text += &format!("; the shape {first:?} became {second:?}");
+        }
+    }
+    causes.iter().fold(text, |text, cause| format!("{text}; because of {cause}"))
 }

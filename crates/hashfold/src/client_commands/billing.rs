@@ -2,7 +2,9 @@
 
 use super::{Context, jobs::GraphArguments};
 use crate::{graph_source::GraphSource, output::format_dated_status};
-use hashfold_client::api::{Estimate, JobQuery, JobStatus, JobUsage, ProcedureUsage};
+use hashfold_client::api::{
+    Estimate, JobQuery, JobStatus, JobUsage, ProcedureUsage, TenantUsage, UsagePeriod,
+};
 use indicatif::HumanBytes;
 use serde_json::json;
 use std::io::Write;
@@ -75,16 +77,47 @@ impl Context {
         Ok(())
     }
 
+    /// A tenant's name starts with a letter or a digit, so no cell can be a formula.
+    pub(super) async fn print_tenant_usage(
+        &mut self,
+        period: UsagePeriod,
+        is_csv: bool,
+    ) -> anyhow::Result<()> {
+        let records = self.client.list_tenant_usage(period).await?;
+        if is_csv {
+            let mut writer = csv::Writer::from_writer(&mut self.output);
+            records.iter().try_for_each(|record| writer.serialize(record))?;
+            return Ok(writer.flush()?);
+        }
+        for record in &records {
+            let TenantUsage { tenant, job_count, execution_count, price, stored_bytes } = record;
+            self.output.write_record(record, || {
+                format!(
+                    "{tenant}: {job_count} jobs, {execution_count} paid executions, {price} \
+                     credits, {} stored",
+                    HumanBytes(*stored_bytes)
+                )
+            })?;
+        }
+        Ok(())
+    }
+
     /// Uploads nothing.
     pub(super) async fn estimate_graph(
         &mut self,
         arguments: &GraphArguments,
     ) -> anyhow::Result<()> {
-        let source = GraphSource::read(&arguments.graph)?;
-        let graph = source.build_offline(arguments.get_retention())?;
-        let estimate = self.client.estimate_graph(&graph).await;
-        let Estimate { steps, estimated_price, unpriced_step_count } =
-            estimate.map_err(|error| source.explain_error(error))?;
+        let source = GraphSource::read(&arguments.graph)?.resolve_refs(&self.client).await?;
+        let (graph, objects) = source.hash_files(arguments.get_retention())?;
+        let estimate = self.client.estimate_graph(&graph, &objects, &Default::default()).await;
+        let Estimate {
+            steps,
+            estimated_price,
+            unpriced_step_count,
+            estimated_duration_ms,
+            upload_bytes,
+            ..
+        } = estimate.map_err(|error| source.explain_error(error))?;
         for step in &steps {
             let state = if step.is_answered { "answered  " } else { "unanswered" };
             self.output.write_record(step, || format!("{state}  {}", step.name))?;
@@ -96,6 +129,8 @@ impl Context {
             "answered_step_count": answered_step_count,
             "estimated_price": estimated_price,
             "unpriced_step_count": unpriced_step_count,
+            "estimated_duration_ms": estimated_duration_ms,
+            "upload_bytes": upload_bytes,
         });
         Ok(self.output.write_record(&summary, || {
             let unpriced = match unpriced_step_count {
@@ -104,7 +139,9 @@ impl Context {
             };
             format!(
                 "{answered_step_count} of {step_count} steps are answered; the rest cost about \
-                 {estimated_price} credits{unpriced}"
+                 {estimated_price} credits{unpriced}, and take about {:.1} s after an upload of {}",
+                estimated_duration_ms as f64 / 1000.0,
+                HumanBytes(upload_bytes)
             )
         })?)
     }

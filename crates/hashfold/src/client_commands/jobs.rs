@@ -52,6 +52,12 @@ pub struct SubmissionArguments {
     /// A name by which `jobs`, `usage` and the dashboard find the job
     #[arg(long, value_name = "TEXT", value_parser = parse_label)]
     label: Option<String>,
+    /// The job's precedence among its tenant's jobs
+    #[arg(long, value_name = "low|normal|high", default_value = "normal")]
+    priority: hashfold_model::Priority,
+    /// A file or directory that the job carries, such as its script. It enters no hash
+    #[arg(long, value_name = "PATH")]
+    attach: Vec<PathBuf>,
 }
 
 /// Fails before any file is uploaded.
@@ -60,19 +66,21 @@ fn parse_label(text: &str) -> Result<String, String> {
 }
 
 /// `M` would be months and `m` minutes, and a mistake between them removes results early.
-fn parse_duration(text: &str) -> anyhow::Result<std::time::Duration> {
+pub(super) fn parse_duration(text: &str) -> anyhow::Result<std::time::Duration> {
     let has_ambiguous_unit = text.split(|c: char| !c.is_alphabetic()).any(|unit| unit == "M");
     anyhow::ensure!(!has_ambiguous_unit, "the unit M is ambiguous; write min or months");
     Ok(humantime::parse_duration(&text.trim().to_lowercase())?)
 }
 
 impl SubmissionArguments {
-    fn get_options(&self) -> JobOptions {
+    fn get_options(&self, attachments: Option<hashfold_model::Hash>) -> JobOptions {
         JobOptions {
             execute_twice: self.execute_twice,
             budget: self.budget,
             expire_after: self.expire_after,
             label: self.label.clone(),
+            priority: self.priority,
+            attachments,
         }
     }
 }
@@ -100,16 +108,23 @@ impl Context {
     ) -> anyhow::Result<JobReport> {
         let path = &arguments.graph.graph;
         let retention = arguments.graph.get_retention();
-        let mut submission = self.client.create_submission(&arguments.get_options(), milestone)?;
-        if let Some(directory) = GraphSource::find_directory(path) {
+        let options =
+            arguments.get_options(self.client.store_attachments(&arguments.attach).await?);
+        let mut submission = self.client.create_submission(&options, milestone)?;
+        let directory = GraphSource::find_directory(path);
+        if let Some(directory) = directory {
             let sending =
                 submission.send_changed_inputs(path, retention, directory, requires_path_names);
             if let Some(report) = sending.await? {
                 return Ok(report);
             }
+        }
+        let own_path = path.clone();
+        let reading = tokio::task::spawn_blocking(move || GraphSource::read(&own_path));
+        if directory.is_some() {
             submission.send_prefix(path).await;
         }
-        let source = GraphSource::read(path)?;
+        let source = reading.await??.resolve_refs(&self.client).await?;
         let explain_error = |error| source.explain_error(error);
         let source_file = SourceFile { bytes: source.bytes.clone(), retention };
         let mut attempt_count = 0;
@@ -121,8 +136,8 @@ impl Context {
                 .into_graph_with_lines(retention)
                 .map_err(|error| explain_error(error.into()))?;
             if requires_path_names {
-                let outputs = graph.labels().iter().filter(|label| label.is_output);
-                validate_output_names(outputs.map(|label| &*label.name))?;
+                let outputs = graph.labels().iterate_outputs();
+                validate_output_names(outputs.map(|label| label.name))?;
             }
             attempt_count += 1;
             match submission.send_graph(&graph, Some((source_file.clone(), lines))).await {

@@ -2,14 +2,19 @@
 
 mod administration;
 mod audit;
+mod backups;
 mod billing;
 mod hash_reader;
 mod job_list;
 mod jobs;
 mod objects;
+mod refs;
 mod results;
+mod shares;
 mod storage;
 mod timeline;
+
+pub use backups::format_restore;
 
 use crate::cluster_command::is_cluster_down;
 use crate::destination::create_directory_parser;
@@ -19,6 +24,7 @@ use administration::{TenantCommand, TokenCommand};
 use audit::AuditCommand;
 use clap::Subcommand;
 use hashfold_client::Client;
+use hashfold_client::api::{JobQuery, UsagePeriod};
 use hashfold_model::{Hash, JobId};
 use job_list::{JobConditions, ListArguments};
 use jobs::{GraphArguments, SubmissionArguments};
@@ -82,6 +88,11 @@ pub enum ClientCommand {
         #[arg(short, long)]
         recursive: bool,
     },
+    /// Give stored objects names with versions
+    #[command(subcommand)]
+    Ref(refs::RefCommand),
+    #[command(flatten)]
+    Share(shares::ShareCommand),
     /// Print how many bytes the tenant stores
     Storage,
     /// Store a graph's files, and write the graph with their hashes
@@ -120,6 +131,9 @@ pub enum ClientCommand {
         /// Write CSV with one row for each job and procedure
         #[arg(long)]
         csv: bool,
+        /// Print one total for each tenant, with its stored bytes, for the operator
+        #[arg(long, conflicts_with_all = ["tenant", "search"])]
+        all_tenants: bool,
         #[command(flatten)]
         conditions: JobConditions,
     },
@@ -129,6 +143,9 @@ pub enum ClientCommand {
     /// List tenants and set their quotas
     #[command(subcommand)]
     Tenant(TenantCommand),
+    /// Start, stop and check the continuous backup to a bucket
+    #[command(subcommand)]
+    Backup(backups::BackupCommand),
 }
 
 /// What every client command uses.
@@ -211,15 +228,22 @@ impl Context {
             Put { paths } => self.put_paths(&paths).await?,
             Get { hash, output } => self.get_object(hash, output.as_deref(), is_json).await?,
             Delete { hashes, recursive } => return self.delete_objects(&hashes, recursive).await,
+            Ref(command) => self.manage_refs(command).await?,
+            Share(command) => self.manage_shares(command).await?,
             Storage => self.print_storage().await?,
             Upload { graph, output, protect } => {
                 self.upload_graph(&graph, &output, protect).await?
             }
             Faults => self.list_faults().await?,
             Estimate(graph) => self.estimate_graph(&graph).await?,
-            Usage { csv, conditions } => {
+            Usage { csv, all_tenants: true, conditions } => {
+                let JobQuery { since_ms, until_ms, .. } = conditions.into_query()?;
+                self.print_tenant_usage(UsagePeriod { since_ms, until_ms }, csv).await?
+            }
+            Usage { csv, all_tenants: false, conditions } => {
                 self.print_usage(conditions.into_query()?, csv, is_json).await?
             }
+            Backup(command) => self.manage_backup(command).await?,
             Token(command) => self.manage_tokens(command).await?,
             Tenant(command) => self.manage_tenants(command).await?,
         }

@@ -71,7 +71,7 @@ impl Context {
         protects_inputs: bool,
     ) -> anyhow::Result<()> {
         ensure!(!output.is_dir(), "{} is a directory, expected a file", output.display());
-        let source = GraphSource::read(graph)?;
+        let source = GraphSource::read(graph)?.resolve_refs(&self.client).await?;
         let mut file = source.parse()?;
         let upload = async {
             let is_module: Vec<bool> = file

@@ -20,8 +20,10 @@ impl Context {
 
     pub(super) async fn release_job(&mut self, job: JobId) -> anyhow::Result<()> {
         let record = self.client.release_job(job).await?;
-        let format_text =
-            || format!("{job}  released, {} removed", HumanBytes(record.removed_bytes));
+        let format_text = || match record.is_deferred {
+            true => format!("{job}  is shared, and is released when its last share ends"),
+            false => format!("{job}  released, {} removed", HumanBytes(record.removed_bytes)),
+        };
         Ok(self.output.write_record(&record, format_text)?)
     }
 

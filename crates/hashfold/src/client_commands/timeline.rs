@@ -31,13 +31,13 @@ struct StatusRecord {
 }
 
 fn format_breakdown(time: &TimeBreakdown) -> String {
-    let SlotTime { executing_us, waiting_us, idle_us } = time.totals;
-    let total_us = (executing_us + waiting_us + idle_us).max(1) as f64;
-    let [executing, waiting, idle] =
-        [executing_us, waiting_us, idle_us].map(|us| 100.0 * us as f64 / total_us);
+    let SlotTime { executing_us, waiting_us, queued_us, idle_us } = time.totals;
+    let total_us = (executing_us + waiting_us + queued_us + idle_us).max(1) as f64;
+    let [executing, waiting, queued, idle] =
+        [executing_us, waiting_us, queued_us, idle_us].map(|us| 100.0 * us as f64 / total_us);
     format!(
         "\n{:.3} s, of which planning {:.3} s; {} slots were {executing:.1}% executing, \
-         {waiting:.1}% waiting for data, {idle:.1}% idle",
+         {waiting:.1}% waiting for data, {queued:.1}% waiting for other jobs, {idle:.1}% idle",
         time.duration_us as f64 / 1e6,
         time.planning_us as f64 / 1e6,
         time.slot_count,
@@ -61,6 +61,7 @@ fn create_trace(status: &JobStatus, timeline: &Timeline) -> Value {
         let slots = json!({
             "executing": count_slots(interval.time.executing_us),
             "waiting for data": count_slots(interval.time.waiting_us),
+            "waiting for other jobs": count_slots(interval.time.queued_us),
             "idle": count_slots(interval.time.idle_us),
         });
         events.push(create_counter("slots", interval.start_us, slots));

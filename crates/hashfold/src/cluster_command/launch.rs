@@ -88,6 +88,8 @@ pub struct Launch<'a> {
     pending: BTreeMap<NodeIndex, Option<Child>>,
     /// The nodes that start with data. Only one without can join at the index of a removed member.
     restarted_nodes: Vec<NodeIndex>,
+    /// The nodes' options for a restore from a bucket, which takes as long as its size requires.
+    pub restore_arguments: Vec<String>,
 }
 
 impl<'a> Launch<'a> {
@@ -95,7 +97,7 @@ impl<'a> Launch<'a> {
         let pending = indexes.iter().map(|index| (*index, None)).collect();
         let restarted_nodes =
             indexes.iter().copied().filter(|i| has_store(directory, *i)).collect();
-        Self { path, pending, restarted_nodes }
+        Self { path, pending, restarted_nodes, restore_arguments: Vec::new() }
     }
 
     /// Returns the nodes that serve. The others have left the cluster, and now `cluster.json` too.
@@ -126,7 +128,7 @@ impl<'a> Launch<'a> {
                 }
                 checked_at = Instant::now();
             }
-            if progress_at.elapsed() > PROGRESS_TIMEOUT {
+            if progress_at.elapsed() > PROGRESS_TIMEOUT && self.restore_arguments.is_empty() {
                 let log = directory.get_log_path(waiting);
                 let error = anyhow!(
                     "node {waiting} runs but does not serve after {PROGRESS_TIMEOUT:?}; it needs a \
@@ -185,7 +187,7 @@ impl<'a> Launch<'a> {
             separate_relocated_cluster(self.path, &directory).await?;
         }
         for node in directory.nodes.iter().filter(|node| stopped.contains(&node.index)) {
-            self.pending.insert(node.index, spawn_node(&directory, node)?);
+            self.pending.insert(node.index, spawn_node(&directory, node, &self.restore_arguments)?);
         }
         Ok(directory)
     }

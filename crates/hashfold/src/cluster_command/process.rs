@@ -63,7 +63,11 @@ fn open_for_append(path: &Path) -> Result<File> {
 }
 
 /// Starts `node` in its own session, with this process's environment. `None` if it is running.
-pub fn spawn_node(directory: &ClusterDirectory, node: &LocalNode) -> Result<Option<Child>> {
+pub fn spawn_node(
+    directory: &ClusterDirectory,
+    node: &LocalNode,
+    restore_arguments: &[String],
+) -> Result<Option<Child>> {
     let pid_file = open_for_append(&directory.get_pid_path(node.index))?;
     match pid_file.try_lock() {
         Err(TryLockError::WouldBlock) => return Ok(None),
@@ -98,7 +102,7 @@ pub fn spawn_node(directory: &ClusterDirectory, node: &LocalNode) -> Result<Opti
     {
         command.args(["--disk-cache", &(size_bytes / 4 / u64::from(node_count)).to_string()]);
     }
-    command.args(["--seeds", &seeds.join(",")]);
+    command.args(["--seeds", &seeds.join(",")]).args(restore_arguments);
     command.stdout(log.try_clone()?).stderr(log);
     detach_process(&mut command, pid_file);
     command.spawn().map(Some).with_context(|| format!("cannot start node {}", node.index))

@@ -13,8 +13,7 @@ use std::time::{Duration, Instant};
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_PRINTED_REASON_COUNT: usize = 20;
 
-fn format_verdict(verdict: &StopVerdict, index: Option<NodeIndex>) -> String {
-    let subject = index.map_or("any one node".into(), |index| format!("node {index}"));
+fn format_verdict(verdict: &StopVerdict, subject: &str) -> String {
     if verdict.is_ok {
         return format!("It is safe to stop {subject}.");
     }
@@ -29,6 +28,7 @@ fn format_verdict(verdict: &StopVerdict, index: Option<NodeIndex>) -> String {
 pub async fn check_stop(
     global: &GlobalOptions,
     index: Option<NodeIndex>,
+    failure_domain: Option<String>,
     timeout: Duration,
 ) -> Result<ExitStatus> {
     // A cluster that does not answer is a no, which is not worth a longer wait than any other.
@@ -37,15 +37,23 @@ pub async fn check_stop(
     let start_time = Instant::now();
     let verdict = loop {
         let request_time = Instant::now();
-        let verdict = client.check_stop(index).await?;
+        let verdict = match &failure_domain {
+            Some(name) => client.check_domain_stop(name).await?,
+            None => client.check_stop(index).await?,
+        };
         if verdict.is_ok || start_time.elapsed() >= timeout {
             break verdict;
         }
         // Each request asks every node, which takes longer in a large cluster.
         tokio::time::sleep(POLL_INTERVAL.max(request_time.elapsed())).await;
     };
+    let subject = match (failure_domain, index) {
+        (Some(name), _) => format!("the failure domain {name}"),
+        (None, Some(index)) => format!("node {index}"),
+        (None, None) => "any one node".into(),
+    };
     let mut output = Output::new(global.json);
-    output.write_record(&verdict, || format_verdict(&verdict, index))?;
+    output.write_record(&verdict, || format_verdict(&verdict, &subject))?;
     output.flush()?;
     Ok(if verdict.is_ok { ExitStatus::Success } else { ExitStatus::Unavailable })
 }

@@ -77,6 +77,14 @@ pub struct NodeArguments {
     /// The S3 servers that the node may read and write for tenants [default: none]
     #[arg(long, env = "HASHFOLD_BUCKET_ENDPOINTS", value_name = "URL", value_delimiter = ',')]
     bucket_endpoints: Option<Vec<BucketEndpoint>>,
+    /// Found the cluster from this backup, and serve once it is loaded. Equal on every node
+    #[arg(long, value_name = "URL")]
+    #[serde(skip)]
+    restore_from: Option<String>,
+    /// Fence the cluster that wrote that backup, and continue it
+    #[arg(long, requires = "restore_from")]
+    #[serde(skip)]
+    take_over: bool,
     /// Concurrent executions [default: the number of cores]
     #[arg(long, value_name = "COUNT")]
     slots: Option<u32>,
@@ -136,6 +144,8 @@ pub struct Configuration {
     pub api_port: u16,
     pub api_hosts: Vec<String>,
     pub bucket_endpoints: Vec<BucketEndpoint>,
+    pub restore_url: Option<String>,
+    pub takes_over: bool,
     pub slot_count: u32,
     pub failure_domain: String,
     pub memory: MemoryBudget,
@@ -278,6 +288,8 @@ impl NodeArguments {
             api_port,
             api_hosts: self.api_hosts.or(file.api_hosts).unwrap_or_default(),
             bucket_endpoints: self.bucket_endpoints.or(file.bucket_endpoints).unwrap_or_default(),
+            restore_url: self.restore_from,
+            takes_over: self.take_over,
             slot_count,
             failure_domain: self.failure_domain.or(file.failure_domain).unwrap_or_default(),
             memory: MemoryBudget::new(memory_bytes, cache_bytes)?,

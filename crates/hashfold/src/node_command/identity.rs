@@ -1,7 +1,8 @@
-//! What a node derives from its credentials: the receipt key, and the owner of a data directory.
+//! What a node derives from its credentials: the keys for receipts and backups, and the owner of a data directory.
 
 use anyhow::{Context, Result, ensure};
 use hashfold_audit::Signer;
+use hashfold_backup::BackupKey;
 use hashfold_client::write_private_file;
 use hashfold_model::{Hash, Kind, NodeIndex};
 use hashfold_transport::tls::Credentials;
@@ -34,6 +35,10 @@ pub fn create_signer(credentials: &Credentials) -> Result<Signer> {
         );
     }
     Ok(signer)
+}
+
+pub fn create_backup_key(credentials: &Credentials) -> Result<BackupKey> {
+    Ok(BackupKey::from_secret(&strip_white_space(&credentials.normalize_pem()?.ca_key_pem)))
 }
 
 /// Refuses a directory that another node wrote. An empty directory becomes this node's.

@@ -7,6 +7,7 @@
 use hashfold_store::{ObjectStore, StoreUsage};
 use std::ops::Range;
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 use std::{io, thread};
 
@@ -19,6 +20,9 @@ const BYTES_PER_OBJECT: u64 = 4 << 10;
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 static HEAP_ADDRESSES: OnceLock<Range<usize>> = OnceLock::new();
+static POPULATING_THREAD: OnceLock<thread::Thread> = OnceLock::new();
+/// What an announced graph is expected to need.
+static GRAPH_BYTES: AtomicU64 = AtomicU64::new(0);
 
 /// Gives mimalloc an arena that it never purges. It prefers its oldest arena, and fills it from the start.
 pub fn reserve_heap(size_bytes: u64) -> io::Result<()> {
@@ -67,21 +71,30 @@ pub fn start_populating(store: ObjectStore) -> io::Result<()> {
             tracing::debug!(%error, "cannot populate the resident heap");
         }
     };
-    thread::Builder::new().name("heap".into()).spawn(populate).map(drop)
+    let handle = thread::Builder::new().name("heap".into()).spawn(populate)?;
+    POPULATING_THREAD.get_or_init(|| handle.thread().clone());
+    Ok(())
+}
+
+/// Populates `size_bytes` more of the heap than the stored objects need.
+pub fn prepare_heap(size_bytes: u64) {
+    GRAPH_BYTES.store(size_bytes, Ordering::Relaxed);
+    POPULATING_THREAD.get().inspect(|thread| thread.unpark());
 }
 
 /// The heap that a job over the stored objects is expected to touch.
-fn estimate_heap_bytes(usage: &StoreUsage) -> usize {
-    (usage.durable_bytes / 2 + usage.durable_count * BYTES_PER_OBJECT) as usize
+fn estimate_heap_bytes(usage: &StoreUsage) -> u64 {
+    usage.durable_bytes / 2 + usage.durable_count * BYTES_PER_OBJECT
 }
 
 /// It has the normal priority, since it holds the address-space lock, for which other threads may wait.
 fn populate_on_demand(store: &ObjectStore, addresses: Range<usize>) -> io::Result<()> {
-    let mut target_end = 0;
+    let mut object_bytes = 0;
     for address in addresses.clone().step_by(BLOCK_BYTES) {
-        while address + BLOCK_BYTES > target_end {
-            thread::sleep(POLL_INTERVAL);
-            target_end = addresses.start + estimate_heap_bytes(&store.get_usage());
+        let size_bytes = (address + BLOCK_BYTES - addresses.start) as u64;
+        while size_bytes > GRAPH_BYTES.load(Ordering::Relaxed).saturating_add(object_bytes) {
+            thread::park_timeout(POLL_INTERVAL);
+            object_bytes = estimate_heap_bytes(&store.get_usage());
         }
         let block = std::ptr::with_exposed_provenance_mut(address);
         // SAFETY: the block lies in the mapping, and the advice changes no byte.

@@ -234,6 +234,16 @@ impl Cluster {
         cluster
     }
 
+    /// A directory with a copy of this cluster's credentials, and no nodes.
+    pub fn copy_credentials(&self) -> Self {
+        let workspace = Workspace::create();
+        for name in ["ca.pem", "ca-key.pem", "admin-token"] {
+            let path = format!("cluster/credentials/{name}");
+            workspace.write_file(&path, self.workspace.read_file(&path));
+        }
+        Self { workspace, nodes: Default::default() }
+    }
+
     /// Takes the cluster directory in `workspace`.
     pub fn from_stopped_nodes(workspace: Workspace) -> Self {
         let cluster = Self { workspace, nodes: Default::default() };
@@ -262,7 +272,7 @@ impl Cluster {
         self.kill_all_nodes();
     }
 
-    fn launch_nodes(&self, arguments: &[&str], variables: &[(&str, &str)]) {
+    pub fn launch_nodes(&self, arguments: &[&str], variables: &[(&str, &str)]) {
         let output = run_command(self.create_command(arguments).envs(variables.to_vec()), b"");
         let nodes = self.list_nodes();
         *self.nodes.lock() = nodes;

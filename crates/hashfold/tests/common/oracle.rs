@@ -35,7 +35,7 @@ pub fn compute_expected_records(
     let graph = file.into_graph(retention).unwrap();
     let mut evaluator = Evaluator::new(SANDBOX.clone(), objects, EvaluatorOptions::default());
     let hashes = graph.compute_hashes();
-    let labels = graph.labels().iter().filter(|label| label.is_output);
+    let labels = graph.labels().iterate_outputs();
     let records =
         labels.zip(evaluator.evaluate_graph(&graph)).map(|(label, (name, evaluation))| {
             let computation = hashes[label.step as usize];

@@ -8,6 +8,7 @@ use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::sync::{Arc, mpsc};
 use std::{fs, thread, time::Duration};
+use tokio::net::TcpSocket;
 
 pub const ACCESS_KEY_ID: &str = "test-key-id";
 pub const SECRET_ACCESS_KEY: &str = "test-secret-key";
@@ -42,6 +43,7 @@ struct ProxyState {
 pub struct S3Server {
     pub endpoint: String,
     process: Child,
+    port_reservations: Vec<TcpSocket>,
     state: Arc<Mutex<ProxyState>>,
 }
 
@@ -92,13 +94,62 @@ impl S3Server {
             .stderr(fs::File::create(&log_path).unwrap())
             .spawn()
             .expect("rclone is on PATH");
-        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-        let endpoint = format!("http://{}", listener.local_addr().unwrap());
-        let server = Self { endpoint, process, state: Arc::default() };
-        let address: Arc<str> = wait_for("rclone's address", || {
+        Self::start_proxy(process, || {
             let log = fs::read_to_string(&log_path).ok()?;
             Some(log.split_once("http://")?.1.split_once('/')?.0.into())
+        })
+    }
+
+    /// Serves the empty bucket `data` with SeaweedFS, which enforces conditional writes. Anonymous
+    /// requests may do everything.
+    pub fn start_conditional(root: &Path) -> Self {
+        fs::create_dir_all(root).unwrap();
+        let identities = serde_json::json!({"identities": [
+            {"name": "anonymous", "actions": ["Admin"]},
+            {"name": "test", "actions": ["Admin"],
+             "credentials": [{"accessKey": ACCESS_KEY_ID, "secretKey": SECRET_ACCESS_KEY}]},
+        ]});
+        fs::write(root.join("s3.json"), identities.to_string()).unwrap();
+        let reservations = [(); 8].map(|()| reserve_port());
+        let ports = reservations.each_ref().map(|socket| socket.local_addr().unwrap().port());
+        let mut command = Command::new("weed");
+        command.args(["server", "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.telemetry=false"]);
+        command.args(["-dir=.", "-master.volumeSizeLimitMB=64", "-volume.max=100"]);
+        command.args(["-volume.minFreeSpace=0", "-s3", "-s3.config=s3.json", "-s3.port.iceberg=0"]);
+        command.args(["-s3.localSocket=s3.sock", "-filer.localSocket=filer.sock"]);
+        for (service, ports) in ["s3", "master", "volume", "filer"].iter().zip(ports.chunks(2)) {
+            command.arg(format!("-{service}.port={}", ports[0]));
+            command.arg(format!("-{service}.port.grpc={}", ports[1]));
+        }
+        let log = fs::File::create(root.join("server.log")).unwrap();
+        command.current_dir(root).stdin(Stdio::null()).stdout(log.try_clone().unwrap()).stderr(log);
+        let address = format!("127.0.0.1:{}", ports[0]);
+        let mut server = Self::start_proxy(command.spawn().expect("weed is on PATH"), || {
+            Some(address.as_str().into())
         });
+        server.port_reservations.extend(reservations);
+        // The S3 port opens before the filer and the volumes are ready, so the first requests may fail.
+        super::wait_until("a successful write", || {
+            if let Some(status) = server.process.try_wait().unwrap() {
+                let log = fs::read_to_string(root.join("server.log")).unwrap();
+                panic!("weed has ended with {status}:\n{log}");
+            }
+            let send_request =
+                |route, body| super::send_request(&server.endpoint, None, route, body);
+            TcpStream::connect(&address).is_ok()
+                && matches!(send_request("PUT /data", b"").status, 200 | 409)
+                && send_request("PUT /data/first-write", &[0; 1 << 20]).status == 200
+        });
+        server.take_requests();
+        server
+    }
+
+    fn start_proxy(process: Child, find_address: impl FnMut() -> Option<Arc<str>>) -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let endpoint = format!("http://{}", listener.local_addr().unwrap());
+        let server =
+            Self { endpoint, process, port_reservations: Vec::new(), state: Arc::default() };
+        let address = wait_for("the S3 server's address", find_address);
         let state = server.state.clone();
         thread::spawn(move || {
             for client in listener.incoming().flatten() {
@@ -117,6 +168,15 @@ impl S3Server {
     pub fn take_requests(&self) -> Vec<String> {
         std::mem::take(&mut self.state.lock().request_heads)
     }
+}
+
+/// While this socket is open, Linux assigns its port to no other socket. It does not listen, so a server
+/// that names the port and sets `SO_REUSEADDR` can.
+fn reserve_port() -> TcpSocket {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.set_reuseaddr(true).unwrap();
+    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    socket
 }
 
 impl Drop for S3Server {

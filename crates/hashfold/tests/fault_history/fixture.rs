@@ -31,6 +31,8 @@ pub struct Fixture {
     pub workspace: Workspace,
     /// For the nodes that start from now on.
     pub slot_count: AtomicUsize,
+    /// For every node and command.
+    pub variables: Vec<(&'static str, String)>,
     options: ClientOptions,
     processes: Mutex<Vec<Option<Child>>>,
 }
@@ -55,6 +57,7 @@ impl Fixture {
             memory_cache: "64MiB",
             min_partitioned_steps: std::env::var(MIN_PARTITIONED_STEPS_VARIABLE).ok(),
             workspace,
+            variables: Vec::new(),
             options,
         }
     }
@@ -79,6 +82,15 @@ impl Fixture {
     }
 
     pub fn start_node(&self, node: usize, variables: &[(&str, &str)]) {
+        self.start_node_with_options(node, &[], variables);
+    }
+
+    pub fn start_node_with_options(
+        &self,
+        node: usize,
+        options: &[&str],
+        variables: &[(&str, &str)],
+    ) {
         let format_seed =
             |node| format!("{}:{PEER_PORT}", self.network.get_advertised_address(node));
         let seeds: Vec<_> = (0..self.seed_count).map(format_seed).collect();
@@ -93,6 +105,7 @@ impl Fixture {
         );
         let log = File::options().create(true).append(true).open(self.get_log_path(node)).unwrap();
         let mut command = self.workspace.create_command(&arguments.split(' ').collect::<Vec<_>>());
+        command.args(options).envs(self.variables.clone());
         if let Some(step_count) = &self.min_partitioned_steps {
             command.env(MIN_PARTITIONED_STEPS_VARIABLE, step_count);
         }
@@ -137,7 +150,7 @@ impl Fixture {
         let endpoints = Vec::from_iter(nodes.iter().map(|node| &*self.options.endpoints[*node]));
         let mut command = self.workspace.create_command(arguments);
         command.env("HASHFOLD_ENDPOINT", endpoints.join(","));
-        command.env("HASHFOLD_TOKEN", &self.options.token);
+        command.env("HASHFOLD_TOKEN", &self.options.token).envs(self.variables.clone());
         run_command(&mut command, b"")
     }
 
@@ -179,7 +192,7 @@ impl Fixture {
     }
 
     /// The cluster's status, if `node` serves. It panics if the process ended by itself.
-    fn get_status(&self, node: usize) -> Option<Value> {
+    pub fn get_status(&self, node: usize) -> Option<Value> {
         let exit_status = self.processes.lock()[node].as_mut()?.try_wait().unwrap();
         assert_eq!(exit_status, None, "node {node} ended");
         // The proxy would accept the connection even before the node listens.
@@ -200,6 +213,11 @@ impl Fixture {
 
     pub fn signal_nodes(&self, nodes: &[usize], signal: Signal) {
         self.log_action(&format!("{signal} to {nodes:?}"));
+        self.send_signal(nodes, signal);
+    }
+
+    /// As [`Self::signal_nodes`], without a line in the test's output.
+    pub fn send_signal(&self, nodes: &[usize], signal: Signal) {
         let mut processes = self.processes.lock();
         for node in nodes {
             let process = processes[*node].as_mut().expect("the node runs");

@@ -8,6 +8,7 @@
 mod common;
 mod elections;
 mod fixture;
+mod long_runs;
 mod network;
 mod operations;
 mod packs;

@@ -2,7 +2,7 @@
 //!
 //! The nodes start without slots, so that the jobs are certain to be unfinished at the loss.
 
-use crate::fixture::Fixture;
+use crate::fixture::{Fixture, RETRY_TIMEOUT};
 use crate::scenario::*;
 use hashfold_history::{AuditScope, FaultClass, GraphSpecification, Milestone};
 use nix::sys::signal::Signal;
@@ -28,6 +28,12 @@ fn submit_jobs(fixture: &Fixture) {
         };
         submit_workload(fixture, &prepare_graph(fixture, specification), Milestone::Accepted);
     }
+}
+
+/// The loss of a minority takes all three replicas of about a tenth of them.
+fn protect_blobs(fixture: &Fixture) {
+    let mut session = fixture.recorder.open_session(0, RETRY_TIMEOUT);
+    assert!(!fixture.recorder.protect_new_blobs(&mut session, 100).is_empty());
 }
 
 fn restart_with_slots(fixture: &Fixture, nodes: &[usize]) {
@@ -63,6 +69,7 @@ fn check_silent_loss(fixture: &Fixture, voters: &[usize]) {
 fn check_loss_in_large_cluster(node_count: usize) {
     let fixture = start_without_slots(node_count);
     submit_jobs(&fixture);
+    protect_blobs(&fixture);
     check_silent_loss(&fixture, &fixture.list_other_nodes(&[]));
 }
 

@@ -10,8 +10,8 @@ use std::thread::sleep;
 use std::time::Duration;
 
 pub const CLIENT_COUNT: u64 = 6;
-/// Besides the first.
-const TENANT_COUNT: usize = 2;
+/// Besides the first and the one with a monthly limit.
+pub const TENANT_COUNT: usize = 2;
 /// Longer than an election and than a lease.
 pub const FAULT_DURATION: Duration = Duration::from_secs(6);
 /// About a second, so that the job is unfinished when its nodes fail.

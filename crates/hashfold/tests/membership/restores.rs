@@ -236,6 +236,22 @@ fn a_copy_of_a_local_cluster_takes_no_port_of_a_stopped_original_node() {
     }
 }
 
+/// The expected failure for `journal/open-bugs/copy-of-earlier-local-cluster-keeps-its-id.md`.
+#[test]
+#[should_panic(expected = "the copy keeps the original's ports")]
+fn a_copy_of_an_earlier_releases_local_cluster_takes_no_port_of_its_stopped_original() {
+    let cluster = Cluster::start(1);
+    copy_local_cluster(&cluster, false);
+    cluster.kill_all_nodes();
+    for name in ["up", "down"] {
+        cluster.expect_success(&["cluster", name, "--cluster", "copy"]);
+    }
+    let [original_port, copy_port] = ["cluster", "copy"].map(|name| {
+        ClusterDirectory::open(&cluster.workspace.get_path(name)).unwrap().nodes[0].peer_port
+    });
+    assert_ne!(original_port, copy_port, "the copy keeps the original's ports");
+}
+
 #[test]
 fn commands_on_a_stopped_copy_of_a_local_cluster_do_not_reach_the_original() {
     for has_origin in [true, false] {

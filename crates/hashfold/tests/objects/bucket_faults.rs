@@ -278,6 +278,42 @@ fn a_download_that_makes_progress_outlasts_the_retries_of_one_request() {
 
 #[test]
 #[ignore = "needs rclone 1.65 or later"]
+fn a_large_object_is_read_in_parallel_ranges_of_one_version() {
+    let fixture = Fixture::start();
+    let contents = generate_bytes((24 << 20) + 1, 0);
+    fixture.storage.write_file("root/data/large", &contents);
+    // The second range is answered only after the request for the last, and is then interrupted.
+    let (sender, arrivals) = mpsc::channel();
+    let mut arrivals = Some(arrivals);
+    fixture.server.inject_faults(move |head| {
+        if head.contains("range: bytes=25165824-") {
+            sender.send(()).unwrap();
+        }
+        let arrivals = arrivals.take_if(|_| head.contains("range: bytes=8388608-"))?;
+        Some(Fault::Defer(Box::new(move || match arrivals.recv_timeout(REQUEST_TIMEOUT) {
+            Ok(()) => Some(Fault::Disconnect(1 << 20)),
+            Err(_) => create_response("403 Forbidden", ""),
+        })))
+    });
+    assert_eq!(fixture.put_path("s3://data/large"), crate::common::hash_blob(&contents));
+    let heads = fixture.server.take_requests();
+    assert_eq!(heads.iter().filter(|head| head.starts_with("GET")).count(), 5);
+
+    fixture.storage.write_file("root/data/other", generate_bytes(9 << 20, 1));
+    let mut path = Some(fixture.storage.get_path("root/data/other"));
+    fixture.server.inject_faults(move |head| {
+        let path = path.take_if(|_| head.contains("range: bytes=8388608-"))?;
+        fs::write(path, generate_bytes(9 << 20, 2)).unwrap();
+        wait_for_cache_expiry();
+        None
+    });
+    let stored_bytes = fixture.get_stored_bytes();
+    fixture.run_command(&["put", "s3://data/other"]).expect_invalid_input(&["other changed"]);
+    assert_eq!(fixture.get_stored_bytes(), stored_bytes);
+}
+
+#[test]
+#[ignore = "needs rclone 1.65 or later"]
 fn a_put_names_the_version_that_it_replaces_if_the_server_allows_that() {
     let fixture = Fixture::start();
     let write_text = |text: &str| {

@@ -8,6 +8,7 @@ use crate::common::{
     Cluster, CommandOutput, Workspace, generate_bytes, get_count, get_text, hash_blob, run_command,
     send_request,
 };
+use hashfold_model::{ClusterView, Member};
 use serde_json::{Value, json};
 use std::{fs, path::Path};
 
@@ -23,6 +24,10 @@ pub struct Fixture {
 
 impl Fixture {
     pub fn start() -> Self {
+        Self::start_nodes(3)
+    }
+
+    fn start_nodes(node_count: usize) -> Self {
         let storage = Workspace::create();
         let server = S3Server::start(&storage.get_path("root"));
         storage.write_file("root/data/small", "7777");
@@ -32,7 +37,7 @@ impl Fixture {
             ("AWS_ACCESS_KEY_ID", NODE_KEY_ID),
             ("AWS_SECRET_ACCESS_KEY", SECRET_ACCESS_KEY),
         ];
-        let cluster = Cluster::start_with(3, &["--slots", "1"], &variables);
+        let cluster = Cluster::start_with(node_count, &["--slots", "1"], &variables);
         Self { cluster, server, storage }
     }
 
@@ -141,6 +146,43 @@ fn nodes_read_a_graphs_inputs_and_write_its_outputs_and_trees() {
     assert!(requests.iter().any(|head| head.contains("partNumber=3")));
     assert!(requests.last().unwrap().starts_with("PUT /data/copy/zarr.json"));
     assert_eq!(fixture.put_path("s3://data/copy"), hash);
+}
+
+#[test]
+#[ignore = "needs rclone 1.65 or later"]
+fn the_inputs_of_one_step_are_ingested_to_one_home() {
+    let fixture = Fixture::start_nodes(8);
+    let (mut graph, mut step_inputs) = (GraphText::new(), Vec::new());
+    for step in 0..8 {
+        let names = [0, 1].map(|input| format!("input-{input}-{step}"));
+        let mut hashes = Vec::new();
+        for (seed, name) in (2 * step..).zip(&names) {
+            // A blob of this size has a file of its own.
+            let contents = generate_bytes((1 << 20) + 1, seed);
+            hashes.push(hash_blob(&contents));
+            fixture.storage.write_file(&format!("root/data/{name}"), contents);
+            graph.add_line(json!({"name": name, "file": format!("s3://data/{name}")}));
+        }
+        graph.add_step(&format!("step-{step}"), "length", &names.each_ref().map(String::as_str));
+        step_inputs.push(hashes);
+    }
+    graph.write_file(&fixture.cluster.workspace, "graph.jsonl");
+    fixture.run_command(&["upload", "graph.jsonl", "-o", "stored.jsonl"]).expect_status(0);
+    // The name of a replica's file ends with its position.
+    let find_position = |hash: &String| {
+        let stores = (0..8).map(|node| format!("cluster/node-{node}/store"));
+        let entries =
+            stores.flat_map(|path| fixture.cluster.workspace.get_path(path).read_dir().unwrap());
+        let mut names = entries.map(|entry| entry.unwrap().file_name().into_string().unwrap());
+        let name = names.find(|name| name.contains(hash)).unwrap();
+        u64::from_str_radix(name.rsplit('.').next().unwrap(), 16).unwrap()
+    };
+    let view = ClusterView::new(1, (0..8).map(Member::new_voter).collect());
+    let find_home = |hash| view.select_holders(find_position(hash))[0];
+    let mut homes = Vec::from_iter(step_inputs.iter().map(|hashes| find_home(&hashes[0])));
+    assert_eq!(homes, Vec::from_iter(step_inputs.iter().map(|hashes| find_home(&hashes[1]))));
+    homes.sort_unstable();
+    assert_eq!(homes, [0, 1, 2, 3, 4, 5, 6, 7]);
 }
 
 #[test]

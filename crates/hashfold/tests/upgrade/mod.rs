@@ -271,9 +271,7 @@ fn check_first_start(fixture: Fixture) {
     assert_eq!(fixture.count_admitted_nodes(), 0);
     for index in 0..NODE_COUNT {
         // An earlier release starts only on a directory with its own file or without any `format.*`.
-        for name in
-            ["format.hashfold-store-1", "format.hashfold-store-2", "format.hashfold-store-3"]
-        {
+        for name in (1..=4).map(|version| format!("format.hashfold-store-{version}")) {
             assert!(!fixture.get_store_path(index).join(name).exists());
         }
         assert!(fixture.get_store_path(index).join(FORMAT_FILE).exists());

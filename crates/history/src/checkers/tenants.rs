@@ -1,15 +1,20 @@
 //! The checkers for deletion, isolation and bills. Each receives the history of one tenant.
 
+use super::monthly_limits::may_be_limited;
 use super::{describe_event, describe_omission, iterate_audit};
 use crate::facts::{Facts, FirstTimes};
 use crate::history::{
     AnswerStatus, Audit, AuditScope, Event, FaultClass, History, JobBill, Reply, Request,
 };
+use crate::retention::list_objects;
 use hashfold_model::{Hash, JobId};
-use hashfold_oracle::{Bill, BillingOracle, Charge, Expectation, Interval};
+use hashfold_oracle::{Bill, BillingOracle, Charge, Expectation, Interval, ShareOracle};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// Whether a budget or a deleted input may keep `computation` from its result in `event`.
+/// By how much the nodes' clocks may differ from the recorder's, for the expiry of a share.
+const CLOCK_TOLERANCE_US: u64 = 100_000;
+
+/// Whether a budget, a monthly limit or a deleted input may keep `computation` from its result in `event`.
 pub fn may_fail(history: &History, facts: &Facts, event: &Event, computation: Hash) -> bool {
     let mut interval = event.get_interval();
     match (&event.request, event.get_job()) {
@@ -18,7 +23,14 @@ pub fn may_fail(history: &History, facts: &Facts, event: &Event, computation: Ha
             let mut submissions = history.events.iter().filter(|other| other.get_job() == Some(id));
             interval.start = submissions.next().map_or(0, |first| first.start_us);
             let job = &history.jobs[&id];
-            job.budget.is_some() || !facts.are_readable(&job.inputs, interval)
+            job.budget.is_some()
+                || may_be_limited(history, interval)
+                || !facts.are_readable(&job.inputs, interval)
+        }
+        _ if may_be_limited(history, interval)
+            && !facts.results.is_before(&computation, interval.start) =>
+        {
+            true
         }
         _ => {
             !facts.is_retained(&computation, interval)
@@ -62,6 +74,80 @@ pub fn check_deletion(history: &History, facts: &Facts) -> Vec<String> {
         }
     }
     messages
+}
+
+pub fn check_refs(history: &History, facts: &Facts) -> Vec<String> {
+    let refs = &facts.retention.refs;
+    let describe_conflict = |key| format!("version {key:?} is not that of exactly one request");
+    let mut messages = Vec::from_iter(refs.list_conflicts().iter().map(describe_conflict));
+    let mut deletions = FirstTimes::new();
+    for event in &history.events {
+        if let (Request::SetRef { name, if_version: Some(expected), .. }, Reply::Refs(records)) =
+            (&event.request, &event.reply)
+            && let Some(number) = (expected + 1..records[0].version)
+                .find(|number| refs.is_undeleted(&(name.clone(), *number), event.end_us))
+        {
+            messages.push(format!("version {number} was newer: {}", describe_event(event)));
+        }
+        if let (Request::DeleteRef(key), Reply::Refs(_)) = (&event.request, &event.reply) {
+            deletions.insert(key, event.end_us);
+        }
+        let Request::GetRef(key) = &event.request else { continue };
+        if matches!(event.reply, Reply::Refs(_)) && deletions.is_before(&key, event.start_us) {
+            messages.push(format!("a deleted version is found: {}", describe_event(event)));
+        }
+        let Some(expected) = refs.find_retained_hash(key, event.get_interval()) else { continue };
+        if matches!(&event.reply, Reply::Refs(records) if records[0].hash != expected)
+            || matches!(event.reply, Reply::Absent(_))
+        {
+            messages.push(format!("a version names {expected}: {}", describe_event(event)));
+        }
+    }
+    messages
+}
+
+pub fn check_shares(history: &History, facts: &Facts) -> Vec<String> {
+    let mut oracle = ShareOracle::default();
+    for event in &history.events {
+        let interval = match event.reply {
+            Reply::ShareChanged => event.get_interval(),
+            Reply::Indefinite(_) => Interval { start: event.start_us, end: u64::MAX },
+            _ => continue,
+        };
+        match &event.request {
+            Request::Share { job, expire_after_ms } => {
+                let objects = list_objects(history, &history.jobs[job].steps);
+                oracle.record_share(*job, facts.retention.expand_closure(&objects), interval);
+                if let Some(duration_us) = expire_after_ms.map(|duration_ms| 1000 * duration_ms) {
+                    let start = (interval.start + duration_us).saturating_sub(CLOCK_TOLERANCE_US);
+                    let end = interval.end.saturating_add(duration_us + CLOCK_TOLERANCE_US);
+                    oracle.record_expiry(*job, Interval { start, end });
+                }
+            }
+            Request::Unshare(job) => oracle.record_unshare(*job, interval),
+            _ => {}
+        }
+    }
+    let is_wrong = |event: &&Event| {
+        let Request::GetShared(hash) = event.request else { return false };
+        match (oracle.get_expectation(hash, event.get_interval()), &event.reply) {
+            (Expectation::NeverStored, Reply::Object(_)) => true,
+            (_, Reply::Object(found)) => *found != hash,
+            // The share of another job with the step does not keep an intermediate.
+            (Expectation::Readable, Reply::Absent(_)) => {
+                facts.are_readable(&[hash], event.get_interval())
+            }
+            _ => false,
+        }
+    };
+    let describe_read =
+        |event| format!("a recipient gets a wrong reply: {}", describe_event(event));
+    // A corrupt result is not among a job's expected objects.
+    let events = history
+        .events
+        .iter()
+        .filter(|event| !history.is_under(FaultClass::FaultyHardware, event.end_us));
+    events.filter(is_wrong).map(describe_read).collect()
 }
 
 pub fn check_isolation(history: &History, facts: &Facts) -> Vec<String> {

@@ -1,5 +1,7 @@
 //! Each checker accepts a correct history, and rejects it after one wrong reply.
 
+mod features;
+
 use super::*;
 use crate::history::{Answer, AuditScope, JobBill, JobDefinition, Milestone, StepDefinition};
 
@@ -22,9 +24,11 @@ fn create_summary(state: JobState, price: u64, result: Option<Hash>) -> Reply {
     let outputs = result.iter().map(|_| create_answer(AnswerStatus::Ok, result)).collect();
     Reply::Job(JobSummary {
         state,
+        is_accepted: state != JobState::Pending,
         price,
         is_price_provisional: false,
         coordinator: 0,
+        priority: Default::default(),
         waiting_for: None,
         outputs,
     })
@@ -60,8 +64,8 @@ fn create_history(result: Hash) -> History {
                 inputs,
                 steps: outputs.clone(),
                 outputs,
-                budget: None,
                 expensive_step: Some(STEP),
+                ..JobDefinition::default()
             },
         );
     }

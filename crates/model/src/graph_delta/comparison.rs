@@ -102,16 +102,13 @@ impl GraphDelta {
             }
         }
 
-        let get_label_key = |index: u32| {
-            let Label { name, step, is_output } = &old.labels[index as usize];
-            (&name[..], *step, *is_output)
+        let get_label = |index: u32| old.labels.get_label(index as usize);
+        let mut labels = Matcher::new(old.labels.len(), |index| hash_key(get_label(index)));
+        let is_added = |label: &Label<&str>| {
+            let key = Label { step: steps.origins[label.step as usize], ..*label };
+            !labels.match_entry(key, |index| get_label(index) == key)
         };
-        let mut labels = Matcher::new(old.labels.len(), |index| hash_key(get_label_key(index)));
-        let is_added = |label: &&Label| {
-            let key = (&label.name[..], steps.origins[label.step as usize], label.is_output);
-            !labels.match_entry(key, |index| get_label_key(index) == key)
-        };
-        additions.labels = new.labels.iter().filter(is_added).cloned().collect();
+        additions.labels = new.labels.iter().filter(is_added).collect();
         let runs = TableRuns {
             objects: object_runs,
             literals: literal_runs,

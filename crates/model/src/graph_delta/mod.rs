@@ -5,7 +5,7 @@
 
 mod comparison;
 
-use crate::graph::{check_decoded_size, measure_new_tables};
+use crate::graph::encoding::{check_decoded_size, measure_new_tables};
 use crate::{Edge, Graph, GraphError, GraphSize, GraphTables, Hash, Label, Step, StepIndex, wire};
 use serde::{Deserialize, Serialize};
 
@@ -151,16 +151,15 @@ impl Mapping {
 
 /// Returns the new table, and the index in it of each entry of `base`. An entry that is not copied
 /// gets `ABSENT`, which the validation of the graph refuses as an index.
-fn splice_table<T>(
+fn splice_table<T: Clone>(
     runs: &[Run],
     base: &[T],
     additions: Vec<T>,
-    copy_entry: impl Fn(&T) -> T,
 ) -> Option<(Vec<T>, Vec<u32>)> {
     let Mapping { origins, destinations } = Mapping::from_runs(runs, base.len(), additions.len())?;
     let mut additions = additions.into_iter();
     let take_entry = |origin: &u32| match base.get(*origin as usize) {
-        Some(entry) => copy_entry(entry),
+        Some(entry) => entry.clone(),
         None => additions.next().expect("the mapping has counted the additions"),
     };
     Some((origins.iter().map(take_entry).collect(), destinations))
@@ -172,14 +171,11 @@ fn splice_tables(
     additions: GraphTables,
 ) -> Option<(GraphTables, Vec<StepIndex>)> {
     let template = &*base.template;
-    let (objects, object_indexes) =
-        splice_table(&runs.objects, &base.objects, additions.objects, Clone::clone)?;
-    let (literals, _) =
-        splice_table(&runs.literals, &template.literals, additions.literals, Clone::clone)?;
+    let (objects, object_indexes) = splice_table(&runs.objects, &base.objects, additions.objects)?;
+    let (literals, _) = splice_table(&runs.literals, &template.literals, additions.literals)?;
     let (operations, operation_indexes) =
-        splice_table(&runs.operations, &template.operations, additions.operations, Clone::clone)?;
-    let (limits, limits_indexes) =
-        splice_table(&runs.limits, &template.limits, additions.limits, Clone::clone)?;
+        splice_table(&runs.operations, &template.operations, additions.operations)?;
+    let (limits, limits_indexes) = splice_table(&runs.limits, &template.limits, additions.limits)?;
     let Mapping { origins, destinations: step_indexes } =
         Mapping::from_runs(&runs.steps, base.step_count(), additions.steps.len())?;
 
@@ -199,9 +195,17 @@ fn splice_tables(
         };
         steps.push(Step { operation, limits, edge_end: u32::try_from(edges.len()).ok()? });
     }
-    let copy_label =
-        |label: &Label| Label { step: step_indexes[label.step as usize], ..label.clone() };
-    let (labels, _) = splice_table(&runs.labels, &template.labels, additions.labels, copy_label)?;
+    let Mapping { origins: label_origins, .. } =
+        Mapping::from_runs(&runs.labels, template.labels.len(), additions.labels.len())?;
+    let mut added_labels = additions.labels.iter();
+    let take_label = |origin: u32| {
+        if origin == ABSENT {
+            return added_labels.next().expect("the mapping has counted the additions");
+        }
+        let label = template.labels.get_label(origin as usize);
+        Label { step: step_indexes[label.step as usize], ..label }
+    };
+    let labels = label_origins.into_iter().map(take_label).collect();
     Some((GraphTables { objects, literals, operations, limits, steps, edges, labels }, origins))
 }
 

@@ -1,19 +1,25 @@
 //! The keys of each payment, stored apart from their claims. See `journal/waivers.md`.
 
 use super::Billing;
+use super::payments::decode_payment;
 use crate::logging::LogError;
+use crate::types::JobError;
 use bytes::Bytes;
 use futures::future::join_all;
 use hashfold_control::MAX_INLINE_BYTES;
-use hashfold_model::{ClusterView, Handle, HashRange, Location, Object};
+use hashfold_model::{
+    ClusterView, Handle, HashRange, JobId, Kind, Location, Object, TenantId, wire,
+};
 use hashfold_replication::{Grant, TransferMeter};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, ops::Range};
 
 /// After 200,000 keys a day for ten years, 3 new keys in a million match a paid one.
 const FINGERPRINT_BYTES: usize = 6;
+/// Shorter than a fingerprint, so that a reader ignores it.
+const NONCE_BYTES: usize = FINGERPRINT_BYTES - 1;
 /// A small cluster may have only one set of holders.
-const MAX_PADDING_BYTES: usize = FINGERPRINT_BYTES - 1;
+const MAX_NONCE_COUNT: u8 = 6;
 
 /// The sorted fingerprints of a payment's keys, in big-endian order. The control log stores this
 /// layout in each payment.
@@ -23,7 +29,7 @@ pub(crate) enum KeyList {
     #[default]
     Absent,
     Inline(Bytes),
-    /// Copies that differ in their trailing padding, and so in their holders.
+    /// Copies that differ in their trailing nonce, and so in their holders.
     Stored(Vec<Handle>),
 }
 
@@ -46,14 +52,18 @@ fn decode_fingerprints(bytes: &[u8]) -> Vec<u64> {
 }
 
 /// Returns two copies with different sets of holders if possible, so that any three disks may be lost.
-fn create_copies(view: &ClusterView, bytes: Vec<u8>) -> Vec<Object> {
+/// Their nonces derive from `owner`, so that no other job's payment refers to them.
+fn create_copies(view: &ClusterView, owner: (TenantId, JobId), bytes: Vec<u8>) -> Vec<Object> {
     let select_holders = |object: &Object| {
         BTreeSet::from_iter(view.select_holders(object.handle().hash.get_prefix()))
     };
-    let first = Object::from_blob(Bytes::from(bytes));
-    let second = (1..=MAX_PADDING_BYTES)
-        .map(|length| [first.bytes(), &[0; MAX_PADDING_BYTES][..length]].concat())
-        .map(|padded| Object::from_blob(Bytes::from(padded)))
+    let create_copy = |index: u8| {
+        let nonce = Kind::Blob.hash_bytes(&wire::encode(&(owner, index)));
+        Object::from_blob(Bytes::from([&bytes, &nonce.0[..NONCE_BYTES]].concat()))
+    };
+    let first = create_copy(0);
+    let second = (1..MAX_NONCE_COUNT)
+        .map(create_copy)
         .find(|copy| select_holders(copy) != select_holders(&first));
     std::iter::once(first).chain(second).collect()
 }
@@ -67,20 +77,49 @@ fn estimate_indexes(entry_count: u64, (first, last): HashRange) -> Range<u64> {
 }
 
 impl Billing {
-    pub(super) async fn store_key_list(&self, key_prefixes: Vec<u64>) -> KeyList {
+    pub(super) async fn store_key_list(
+        &self,
+        owner: (TenantId, JobId),
+        key_prefixes: Vec<u64>,
+    ) -> KeyList {
         if key_prefixes.len() * FINGERPRINT_BYTES <= MAX_INLINE_BYTES {
             return KeyList::Inline(encode_fingerprints(key_prefixes).into());
         }
         let view = self.get_view();
-        let encoding = move || create_copies(&view, encode_fingerprints(key_prefixes));
-        let copies = self.tasks.run_blocking(encoding).await.into_iter();
+        let encoding = move || create_copies(&view, owner, encode_fingerprints(key_prefixes));
+        let copies = self.tasks.run_blocking(encoding).await;
+        let (billing, handles) = (self.clone(), copies.iter().map(Object::handle).collect());
+        self.tasks.spawn(async move {
+            billing.revoke_unused_copies(owner, handles).await.log_error("revoke a key list");
+        });
         let grant = Grant::for_internal_object();
-        let writes = copies.map(|copy| self.storage.store_attached_object(&grant, copy));
+        let writes =
+            copies.into_iter().map(|copy| self.storage.store_attached_object(&grant, copy));
         let results = join_all(writes).await.into_iter();
         // A job must end even if all disks are full.
         let handles =
             Vec::from_iter(results.filter_map(|result| result.log_error("store a key list")));
         if handles.is_empty() { KeyList::Absent } else { KeyList::Stored(handles) }
+    }
+
+    /// Waits until `job` has ended, after which no settlement of it can commit. Then revokes those of
+    /// `handles` to which none of its payments refers.
+    async fn revoke_unused_copies(
+        &self,
+        (tenant, job): (TenantId, JobId),
+        mut handles: Vec<Handle>,
+    ) -> Result<(), JobError> {
+        self.storage.wait_for_job(tenant, job, |entry| entry.end.is_some()).await?;
+        for payment in self.control.list_payments(job)? {
+            if let (_, KeyList::Stored(used_handles)) = decode_payment(&payment) {
+                handles.retain(|handle| !used_handles.contains(handle));
+            }
+        }
+        if handles.is_empty() {
+            return Ok(());
+        }
+        let revoking = self.replication.revoke_internal_objects(&handles);
+        revoking.await.map_err(|error| JobError::Unavailable(error.to_string()))
     }
 
     /// Returns at least the fingerprints of the keys in `range`, or `None` if no copy is readable.
@@ -131,7 +170,7 @@ async fn read_fingerprints<F: Future<Output = Option<Bytes>>>(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use hashfold_model::{Kind, Member};
+    use hashfold_model::Member;
     use std::cell::Cell;
 
     const RANGE: HashRange = (1 << 63, (1 << 63) + (1 << 54));
@@ -169,7 +208,11 @@ mod tests {
         let view = ClusterView::new(1, (0..5).map(Member::new_voter).collect());
         for fingerprint in 0..200 {
             let mut holders = BTreeSet::new();
-            for copy in create_copies(&view, encode_fingerprints(vec![fingerprint << 16])) {
+            for copy in create_copies(
+                &view,
+                (TenantId(0), JobId([0; 16])),
+                encode_fingerprints(vec![fingerprint << 16]),
+            ) {
                 assert_eq!(decode_fingerprints(copy.bytes()), [fingerprint]);
                 holders.extend(view.select_holders(copy.handle().hash.get_prefix()));
             }

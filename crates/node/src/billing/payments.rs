@@ -127,9 +127,14 @@ pub(super) fn iterate_claims(
 
 impl Billing {
     /// `key_prefixes` are those of the keys that `bill` charges.
-    pub(crate) async fn create_payment(&self, bill: Bill, key_prefixes: Vec<u64>) -> Payment {
+    pub(crate) async fn create_payment(
+        &self,
+        owner: (TenantId, JobId),
+        bill: Bill,
+        key_prefixes: Vec<u64>,
+    ) -> Payment {
         debug_assert!(key_prefixes.len() as u64 >= bill.execution_count);
-        encode_payment(bill, self.store_key_list(key_prefixes).await)
+        encode_payment(bill, self.store_key_list(owner, key_prefixes).await)
     }
 }
 

@@ -1,11 +1,11 @@
 //! The event loop of one run.
 
 use super::Coordinator;
-use super::borrowing::BorrowedValues;
 use super::channels::RunChannel;
 use super::partitions::{PartitionEvent, PartitionFailure, Partitions};
 use super::persistence::PersistenceQueue;
 use super::records::RecordQueue;
+use super::remote_pins::AcquiredPins;
 use super::settlement::ClaimBaseline;
 use crate::rpc::partitions::LocatedInputs;
 use crate::rpc::{Assign, CALL_TIMEOUT, EndRun, Persistence};
@@ -57,7 +57,7 @@ pub(crate) enum Event {
     RecordsWritten(Vec<(Hash, PaymentStatus)>),
     CostsRead(Vec<(Hash, RecordedCost)>),
     Persisted(NodeIndex, Vec<(StepIndex, Persistence)>),
-    Borrowed(BorrowedValues),
+    PinsAcquired(AcquiredPins),
     Located(LocatedInputs),
     Partition(PartitionEvent),
 }
@@ -90,8 +90,6 @@ pub(crate) struct RunDriver {
     pub(super) epoch: Epoch,
     sender: mpsc::UnboundedSender<Event>,
     pub(super) receiver: mpsc::UnboundedReceiver<Event>,
-    /// The first plan is divided among owners if it is large enough.
-    pub may_split: bool,
     /// A worker knows a later owner, so the driver assigns nothing more.
     pub(super) is_superseded: bool,
     pub(super) partitions: Option<Box<Partitions>>,
@@ -118,7 +116,7 @@ pub(crate) struct RunDriver {
     has_failed_call: bool,
     /// Objects that were found missing. A full disk would drop a literal or a thunk again.
     pub(super) pins: Map<Hash, PinGuard>,
-    pub(super) borrowed_values: Map<StepIndex, Hold>,
+    pub(super) remote_pin_holds: Map<StepIndex, Hold>,
     /// A hold ends the run, instead of this driver.
     is_held: bool,
     pub(super) is_locating: bool,
@@ -149,7 +147,6 @@ impl RunDriver {
             epoch,
             sender,
             receiver,
-            may_split: false,
             is_superseded: false,
             partitions: None,
             partition_failure: Arc::default(),
@@ -168,7 +165,7 @@ impl RunDriver {
             claim_baseline: ClaimBaseline::new(coordinator),
             has_failed_call: false,
             pins: Map::default(),
-            borrowed_values: Map::default(),
+            remote_pin_holds: Map::default(),
             is_held: false,
             is_locating: false,
             restoration: InputRestoration::default(),
@@ -270,7 +267,7 @@ impl RunDriver {
     /// Keeps the outputs of a finished run live until the hold ends.
     pub fn into_hold(mut self) -> Hold {
         self.is_held = true;
-        self.coordinator.loans.create_hold(Release::Run(self.id, self.list_workers()))
+        self.coordinator.remote_pins.create_hold(Release::Run(self.id, self.list_workers()))
     }
 
     fn list_workers(&self) -> NodeList {
@@ -326,7 +323,7 @@ impl RunDriver {
         if faults.count() != self.fault_count && self.goal != RunGoal::Arbitrate {
             self.fault_count = faults.count();
             let step_count = self.progress.graph().step_count();
-            let apply = || self.progress.apply_faults(|key| faults.contains(key));
+            let apply = || self.coordinator.fault_log.apply_faults(&faults, &mut self.progress);
             self.coordinator.run_in_place(step_count, apply);
         }
         self.fault_count
@@ -375,9 +372,9 @@ impl RunDriver {
                 self.progress.ledger_mut().handle_reads(costs);
             }
             Event::Persisted(node, results) => self.handle_persistence(node, results),
-            Event::Borrowed(values) => {
-                self.handle_borrowed_values(values);
-                // Workers may be idle until the plan that this survey belongs to.
+            Event::PinsAcquired(values) => {
+                self.handle_acquired_pins(values);
+                // Workers may be idle until the plan that this probe belongs to.
                 self.next_replanning = now;
             }
             Event::Located(LocatedInputs { locations, lost_hashes, is_restoring }) => {
@@ -420,6 +417,8 @@ impl RunDriver {
             workers.retain(|worker| worker.node != local_node);
         }
         self.progress.set_single_node(view.members().len() == 1);
+        let workers_per_gatherer = self.coordinator.options.scale().workers_per_gatherer;
+        self.progress.set_max_gatherer_count(workers.len() / workers_per_gatherer);
         let is_changed = self.progress.set_workers(workers);
         let members = view.members().iter().filter(|m| m.is_executor()).map(|m| m.index);
         let members = members.filter(|node| !(has_substitute && *node == local_node));
@@ -458,7 +457,7 @@ impl RunDriver {
             self.progress.probe_workers();
         }
         self.progress.release_delayed_steps();
-        self.release_borrowed_values();
+        self.release_remote_pins();
         self.record_lost_holders();
         if cfg!(debug_assertions) && self.progress.graph().step_count() <= MAX_CHECKED_STEP_COUNT {
             self.progress.check_invariants();
@@ -483,7 +482,7 @@ impl RunDriver {
             let step_count = self.progress.graph().step_count();
             let start_time = Instant::now();
             self.coordinator.run_in_place(step_count, || self.progress.update_plan());
-            self.borrow_values();
+            self.acquire_remote_pins();
             let interval =
                 MIN_REPLANNING_INTERVAL.max(REPLANNING_INTERVAL_PER_STEP * step_count as u32);
             self.next_replanning = start_time + extend_interval(interval, start_time.elapsed());

@@ -2,12 +2,15 @@
 
 use super::driver::{Event, RunDriver};
 use super::{Coordinator, Takeover};
-use crate::billing::{Ownership, Payments};
+use crate::billing::{Ownership, Payments, SharedPayments};
+use crate::logging::LogError;
 use crate::rpc::partitions::LocatedInputs;
-use crate::services::PendingParts;
+use crate::services::{PendingParts, Services};
+use crate::storage::SharedJob;
 use futures::future::{FutureExt, join_all};
-use hashfold_model::{DiagnosticBudget, Graph, Hash, Kind, Location, Map, Object, StepIndex};
-use hashfold_replication::Effort;
+use hashfold_model::{
+    DiagnosticBudget, Graph, Hash, Kind, Location, Map, Object, StepIndex, StepRecord,
+};
 use hashfold_scheduler::{
     LazyLimits, Progress, ROOT_PARTITION, RecordSummary, RunContext, Topology, mark_ancestors,
 };
@@ -133,20 +136,51 @@ impl Coordinator {
     ) -> PendingParts<RecordSummary> {
         let steps: Vec<StepIndex> =
             (0..hashes.len() as StepIndex).filter(|step| is_needed(*step)).collect();
+        if context.is_check
+            || context.depth > 0
+            || !self.storage.has_received_shares(context.tenant)
+        {
+            return self.start_summary_reads(context, hashes, steps, Arc::default());
+        }
+        let (coordinator, context, hashes) = (self.clone(), context.clone(), hashes.clone());
+        let reading = async move {
+            // The submission has loaded them, so this fails only after a takeover or without a majority.
+            let jobs = coordinator.storage.load_shared_jobs(context.tenant).await;
+            let jobs = jobs.log_error("load the shared jobs").unwrap_or_default();
+            let parts = coordinator.start_summary_reads(&context, &hashes, steps, jobs.into());
+            join_all(parts).await.into_iter().flatten().collect()
+        };
+        vec![reading.boxed()]
+    }
+
+    fn start_summary_reads(
+        &self,
+        context: &RunContext,
+        hashes: &Arc<Vec<Hash>>,
+        steps: Vec<StepIndex>,
+        shared_jobs: Arc<[Arc<SharedJob>]>,
+    ) -> PendingParts<RecordSummary> {
         let (context, budget) = (context.clone(), Arc::new(DiagnosticBudget::default()));
-        self.start_parts(hashes, steps, move |services, steps, keys| async move {
-            let records = services.replication.read_step_records(&keys, Effort::Fast).await;
-            let mut payments = Payments::new(&services, context.tenant);
-            let mut summaries = Vec::with_capacity(records.iter().flatten().count());
-            summaries.extend(steps.into_iter().zip(records).filter_map(|(step, record)| {
-                let ownership = payments.get_ownership(record.as_ref()?);
-                let record =
-                    record.filter(|_| context.is_check || ownership != Ownership::Foreign)?;
-                let is_paid = ownership == Ownership::Paid;
-                Some((step, RecordSummary::new(record, &context, is_paid, &budget)))
-            }));
-            summaries
-        })
+        let keys = hashes.clone();
+        self.start_step_reads(
+            hashes,
+            steps,
+            move |services: &Services, records: Vec<(_, StepRecord)>| {
+                let mut payments = Payments::new(services, context.tenant);
+                let mut shared_payments = SharedPayments::new(services, &shared_jobs);
+                let mut summaries = Vec::with_capacity(records.len());
+                summaries.extend(records.into_iter().filter_map(|(step, record)| {
+                    let ownership = match shared_payments.is_paid(&keys[step as usize], &record) {
+                        true => Ownership::Paid,
+                        false => payments.get_ownership(&record),
+                    };
+                    (context.is_check || ownership != Ownership::Foreign).then_some(())?;
+                    let is_paid = ownership == Ownership::Paid;
+                    Some((step, RecordSummary::new(record, &context, is_paid, &budget)))
+                }));
+                summaries
+            },
+        )
     }
 
     /// Like [`Self::start_lookups`], for steps that may all be new. Those that demand no other of
@@ -197,25 +231,35 @@ impl Coordinator {
         let parts = join_all(lookups).await;
         let has_faults = self.control.subscribe_faults().borrow().count() > 0;
         let replayed_count = takeover.as_ref().map_or(0, |_| progress.graph().step_count());
-        self.run_in_place(replayed_count.max(parts.iter().map(Vec::len).sum()), || {
+        let work_count = replayed_count.max(parts.iter().map(Vec::len).sum());
+        let (records, is_known) = self.run_in_place(work_count, || {
             let mut records = Vec::with_capacity(parts.iter().map(Vec::len).sum());
-            records.extend(
-                parts.iter().flatten().map(|(step, record)| (*step, record.is_paid, record)),
-            );
-            records.sort_unstable_by_key(|(step, ..)| *step);
-            for (step, ..) in records.iter().filter(|(_, is_paid, _)| *is_paid) {
+            records.extend(parts.iter().flatten().map(|(step, record)| (*step, record)));
+            records.sort_unstable_by_key(|(step, _)| *step);
+            for (step, _) in records.iter().filter(|(_, record)| record.is_paid) {
                 match progress.context().depth {
+                    _ if progress.is_import(*step) => {}
                     0 => progress.apply_payment(*step),
                     // A nested run must name every key beneath its thunks, so it prunes none.
                     _ => progress.lift_limits(*step),
                 }
             }
             // An unpaid record is a hit only once the step's demands have settled.
-            if let Some(takeover) = takeover {
+            let is_known = takeover.map(|takeover| {
+                let is_known = takeover.mark_known_steps(progress.graph().step_count());
                 takeover.apply_reports(progress);
-            }
-            for (step, _, record) in records {
-                progress.apply_record(step, record, has_faults);
+                is_known
+            });
+            (records, is_known)
+        });
+        let excluded_steps = match is_known {
+            Some(is_known) => self.recover_reports(progress, &records, &is_known).await,
+            None => Default::default(),
+        };
+        self.run_in_place(work_count, || {
+            for (step, record) in records.iter().filter(|(step, _)| !excluded_steps.contains(step))
+            {
+                progress.apply_record(*step, record, has_faults);
             }
         });
     }

@@ -1,7 +1,6 @@
 //! Drives a run's [`Progress`]: ships assignments, takes reports, and writes what has settled.
 
 mod arbitration;
-mod borrowing;
 mod channels;
 mod costly_values;
 mod driver;
@@ -14,9 +13,12 @@ mod persistence;
 mod probes;
 mod recorded_failures;
 mod records;
+mod remote_pins;
+mod resumption;
 mod sampling;
 mod selections;
 mod settlement;
+mod speed_survey;
 mod takeover;
 mod thunk_samples;
 
@@ -40,7 +42,7 @@ use hashfold_scheduler::{RunContext, WorkerCapacity};
 use sampling::RunningSamples;
 use std::sync::{Arc, atomic::AtomicU64};
 use thunk_samples::NestedAwaits;
-use tokio::{sync::mpsc, time::Instant};
+use tokio::time::Instant;
 
 /// Drives the runs of jobs, awaited thunks and checks.
 pub(crate) type Coordinator = Component<CoordinatorParts>;
@@ -59,7 +61,6 @@ pub(crate) struct CoordinatorParts {
     nested_awaits: NestedAwaits,
     pub start_time: Instant,
     limits_table_load_count: AtomicU64,
-    group_batches: mpsc::UnboundedSender<group_writes::QueuedBatch>,
 }
 
 deref_to_services!(CoordinatorParts);
@@ -71,7 +72,6 @@ impl Coordinator {
         billing: &Billing,
         fault_log: &FaultLog,
     ) -> Self {
-        let (group_batches, group_receiver) = mpsc::unbounded_channel();
         let coordinator = Self::from(CoordinatorParts {
             services: services.clone(),
             storage: storage.clone(),
@@ -85,10 +85,9 @@ impl Coordinator {
             nested_awaits: NestedAwaits::default(),
             start_time: Instant::now(),
             limits_table_load_count: AtomicU64::new(0),
-            group_batches,
         });
         coordinator.register_handlers();
-        coordinator.tasks.spawn(coordinator.clone().write_for_group(group_receiver));
+        coordinator.start_writers();
         coordinator
     }
 
@@ -102,7 +101,6 @@ impl Coordinator {
         self.register_channel_handlers();
         self.register(|_, _, Probe| async {});
         self.register_partition_handlers();
-        self.register(|coordinator, _, request| coordinator.queue_group_write(request));
         self.register(|coordinator, _, request: Persist| async move {
             coordinator.persist_values(request).await
         });
@@ -125,6 +123,8 @@ impl Coordinator {
             executes_twice: options.execute_twice,
             thunk_holders: [self.index][..].into(),
             budget: options.budget,
+            priority: options.priority,
+            window_step_count: self.options.scale().window_step_count,
             suspects: self.get_faults().suspects().to_vec(),
             ..RunContext::new(job, tenant, self.options.thunk_limit)
         }

@@ -203,7 +203,7 @@ impl Coordinator {
     /// A budget must stop a recursion that began under an earlier root. Under a budget, no other owner
     /// is replaced.
     fn find_payer_node(&self, context: &RunContext, payer: Payer) -> NodeIndex {
-        let budget = context.budget.filter(|_| payer.ticket.run.partition == ROOT_PARTITION);
+        let budget = context.budget.filter(|_| payer.step_id.run.partition == ROOT_PARTITION);
         let entry = budget.and_then(|_| self.control.find_unfinished_job(context.job));
         entry.map_or(payer.owner, |entry| entry.coordinator)
     }
@@ -250,8 +250,10 @@ impl Coordinator {
             if let Some(payer) = request.context.payer.filter(|_| request.context.budget.is_some())
                 && spending.charges.len() >= MIN_REPORTED_CHARGE_COUNT
             {
-                let report =
-                    ReportSpending { payer: payer.ticket, spending: std::mem::take(&mut spending) };
+                let report = ReportSpending {
+                    payer: payer.step_id,
+                    spending: std::mem::take(&mut spending),
+                };
                 let (transport, owner) =
                     (self.transport.clone(), self.find_payer_node(&request.context, payer));
                 self.tasks
@@ -271,6 +273,13 @@ impl Coordinator {
         }
         driver.apply_faults();
         self.announce_faults(&mut driver.progress).await;
+        // Otherwise the awaiting key would be faulted only if another tenant had computed it.
+        if let Some(step) = driver.progress.list_faulted_steps().first()
+            && !request.context.is_check
+        {
+            let chain = [request.parent_key, hashes[*step as usize]];
+            self.fault_log.fault_callers(chain.into_iter()).await;
+        }
         let result = collect_outcomes(&mut driver.progress);
         if is_complete && result.is_ok() {
             request
@@ -297,7 +306,7 @@ impl Coordinator {
             >= if is_urgent { 1 } else { MIN_REPORTED_CHARGE_COUNT }
             || spending.aborted_price > 0;
         if let Some(payer) = request.context.payer.filter(|_| is_due) {
-            let report = ReportSpending { payer: payer.ticket, spending: spending.clone() };
+            let report = ReportSpending { payer: payer.step_id, spending: spending.clone() };
             if let Ok(true) = self
                 .transport
                 .call(self.find_payer_node(&request.context, payer), report, CALL_TIMEOUT)

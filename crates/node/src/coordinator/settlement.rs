@@ -138,7 +138,8 @@ impl RunDriver {
     pub fn seal_settlement(
         &mut self,
     ) -> Result<impl Future<Output = Settlement> + use<>, JobError> {
-        let job = self.progress.context().job;
+        let (tenant, job) = (self.progress.context().tenant, self.progress.context().job);
+        assert!(self.records.is_empty(), "I4: job {job} would end with unacknowledged records");
         let ledger = self.progress.ledger_mut();
         if ledger.is_overdrawn() {
             return Err(JobError::Unavailable("an earlier run has spent the budget".into()));
@@ -155,7 +156,7 @@ impl RunDriver {
             (self.coordinator.billing.clone(), self.find_baseline_log_index());
         let verification = Verification { baseline_log_index, ..Verification::default() };
         Ok(async move {
-            let payment = billing.create_payment(bill, key_prefixes).await;
+            let payment = billing.create_payment((tenant, job), bill, key_prefixes).await;
             Settlement { job, ordinal, payment, statements, conflicting_claims, verification }
         })
     }

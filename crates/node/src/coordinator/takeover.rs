@@ -24,6 +24,8 @@ pub(crate) struct Takeover {
     guard: ChannelGuard,
     /// Set for the root of a partitioned run.
     owners: Option<AdoptedOwners>,
+    /// A run that adopts nothing may be divided among new owners.
+    pub may_split: bool,
 }
 
 /// Closes a channel that no driver has received.
@@ -92,6 +94,7 @@ impl Coordinator {
             replays: Vec::new(),
             guard,
             owners: None,
+            may_split: false,
         }
     }
 
@@ -122,7 +125,8 @@ impl Coordinator {
         mut progress: Progress,
     ) -> RunDriver {
         let is_known = takeover.mark_known_steps(progress.graph().step_count());
-        let is_needed = |step| !is_known[step as usize] && !progress.is_import(step);
+        // The record of an import settles nothing, but predicts the resolved keys of its consumers.
+        let is_needed = |step| !is_known[step as usize];
         let lookups = self.start_lookups(progress.context(), progress.hashes(), is_needed);
         self.apply_lookups(&mut progress, lookups, Some(&mut takeover)).await;
         takeover.into_driver(self, progress)
@@ -195,7 +199,7 @@ impl Takeover {
 
     /// Call it after `apply_reports`.
     pub fn into_driver(self, coordinator: &Coordinator, mut progress: Progress) -> RunDriver {
-        let Self { channel, replays, mut guard, owners } = self;
+        let Self { channel, replays, mut guard, owners, may_split } = self;
         let blocks = replays.first().and_then(|(_, replay)| replay.block_statements);
         let claim_bases = Vec::from_iter(
             replays.iter().map(|(_, r)| (r.block_statements, r.placement_log_index)),
@@ -211,12 +215,18 @@ impl Takeover {
         });
         let mut driver = RunDriver::with_channel(coordinator, progress, RunGoal::Return, channel);
         guard.0 = None;
-        driver.may_split =
-            driver.id.partition == ROOT_PARTITION && workers.is_empty() && owners.is_none();
+        if may_split
+            && driver.id.partition == ROOT_PARTITION
+            && workers.is_empty()
+            && owners.is_none()
+        {
+            driver.allow_split();
+        }
         if let Some((owners, partitions)) = owners.zip(partitions) {
             driver.resume_partitions(owners, partitions);
         }
-        // After a change of the members, a rival may have claimed a key on other nodes than a worker.
+        // After a change of the members, another job may have claimed a key on other nodes than a
+        // worker.
         let expected_basis = (blocks, coordinator.control.get_placement_log_index());
         if claim_bases.iter().any(|basis| *basis != expected_basis) {
             driver.progress.ledger_mut().withdraw_all_blocks();

@@ -11,6 +11,9 @@ use hashfold_model::{Edge, Graph, Hash, Operation, Set, StepIndex, TenantId};
 /// Bounds the compilations for a job that never starts.
 const MAX_PREFIX_MODULE_COUNT: usize = 64;
 
+/// A root touches about 320 bytes for a step, whose lines take about 160.
+const HEAP_BYTES_PER_FILE_BYTE: u64 = 2;
+
 /// Keeps a tenant from having two prefixes on one node.
 struct PrefixGuard(Jobs, TenantId);
 
@@ -32,6 +35,12 @@ fn list_modules(graph: &Graph) -> Vec<Hash> {
 }
 
 impl Node {
+    /// A client has begun to parse a graph file of `file_bytes`. The first touch of a page can cost
+    /// more than planning the steps on it, so this node touches them while it waits.
+    pub fn expect_graph_file(&self, file_bytes: u64) {
+        (self.options.prepare_heap)(file_bytes.saturating_mul(HEAP_BYTES_PER_FILE_BYTE));
+    }
+
     /// Gives the workers the code of the procedures of `description`, in the background.
     pub fn start_prefix(&self, tenant: TenantId, description: &[u8]) -> Result<(), JobError> {
         let (graph, _memory) = self.storage.decode_description(tenant, description)?;

@@ -1,8 +1,8 @@
 //! Commits the conflicts that records reveal as determinism faults.
 
-mod doubts;
+mod invalidation;
 
-pub(crate) use doubts::Descendants;
+pub(crate) use invalidation::Descendants;
 
 use crate::component::{Component, deref_to_services};
 use crate::services::Services;
@@ -133,7 +133,7 @@ impl FaultLog {
                 .await;
         }
         let (fault_log, suspect_count) =
-            (self.clone(), self.get_faults().get_doubts().suspect_count);
+            (self.clone(), self.get_faults().get_invalidation_version().suspect_count);
         // The leader repeats an inconclusive search.
         self.tasks.spawn(async move {
             let keys = fault_log.clone().complete_faults(keys).await;

@@ -3,12 +3,14 @@
 
 use super::Jobs;
 use super::supervisor::LiveJob;
+use crate::storage::{InputConfirmation, UnconfirmedInputs};
 use crate::types::{Answer, JobError, StoredReport, list_stored_objects};
+use futures::future::OptionFuture;
 use hashfold_archive::{
     ArchiveError, CoverJob, PackingEstimate, PackingOptions, Priority, mark_output_coverage,
 };
 use hashfold_control::{Command, JobEntry, MembershipCommand};
-use hashfold_model::{Coverage, Graph, Hash, JobId, Member};
+use hashfold_model::{Coverage, Graph, Hash, Member};
 use hashfold_scheduler::Progress;
 use hashfold_transport::watch;
 use std::time::Duration;
@@ -38,12 +40,18 @@ pub(super) struct Acceptance {
     /// Set once the archive has deferred the inputs' coverage.
     estimate: watch::Sender<Option<PackingEstimate>>,
     target: watch::Sender<Option<CoverageTarget>>,
+    confirmation: Option<InputConfirmation>,
 }
 
 impl Acceptance {
-    pub fn start() -> Self {
+    pub fn start(confirmation: Option<InputConfirmation>) -> Self {
         let (estimate, target) = Default::default();
-        Self { started_at: Instant::now(), estimate, target }
+        Self { started_at: Instant::now(), estimate, target, confirmation }
+    }
+
+    /// Returns whether the submission has made the records of the job's inputs durable.
+    pub async fn wait_for_confirmation(&self) -> bool {
+        OptionFuture::from(self.confirmation.clone()).await == Some(true)
     }
 
     /// Lets the job run alone for as long as the inputs' coverage would take.
@@ -69,11 +77,10 @@ impl Acceptance {
 }
 
 /// `log_index` is that of the placement before `coverage` was built.
-fn create_accept_commands(job: JobId, coverage: Coverage, log_index: u64) -> Vec<Command> {
+pub(super) fn create_precondition(coverage: &Coverage, log_index: u64) -> Option<Command> {
     // Replicas may have moved to a disk that was promoted since, which `coverage` does not list.
-    let precondition = matches!(coverage, Coverage::Replicas { .. })
-        .then_some(Command::Membership(MembershipCommand::ExpectPlacement { log_index }));
-    precondition.into_iter().chain([Command::Accept { job, coverage }]).collect()
+    matches!(coverage, Coverage::Replicas { .. })
+        .then_some(Command::Membership(MembershipCommand::ExpectPlacement { log_index }))
 }
 
 impl Jobs {
@@ -88,8 +95,12 @@ impl Jobs {
         let accept_in_background = async {
             // The coverage of a resumed job may need renewal at once.
             if self.storage.find_coverage(entry.id).is_none() {
-                let survey_duration = self.archive.estimate_survey_duration();
-                sleep(ACCEPTANCE_DELAY.max(survey_duration * SURVEY_DEFERRAL_FACTOR)).await;
+                // A short job does not even count its inputs.
+                sleep(ACCEPTANCE_DELAY).await;
+                let input_count = list_stored_objects(graph).count();
+                let delay =
+                    self.archive.estimate_survey_duration(input_count) * SURVEY_DEFERRAL_FACTOR;
+                sleep(delay.saturating_sub(ACCEPTANCE_DELAY)).await;
             }
             self.accept_repeatedly(entry, graph, acceptance, Priority::Background).await;
         };
@@ -159,16 +170,26 @@ impl Jobs {
         }
         let results = report.outputs.iter().filter_map(Answer::get_result);
         let hashes = Vec::from_iter(results.map(|r| r.hash).chain(end.report.find_stored_hash()));
+        let (mut coverage, log_index) = self.cover_results(entry, &hashes).await?;
+        mark_output_coverage(&mut coverage, self.get_closed_epoch(entry.spec.tenant));
+        let precondition = create_precondition(&coverage, log_index);
+        Ok(precondition.into_iter().chain([Command::Accept { job: entry.id, coverage }]).collect())
+    }
+
+    /// Covers `hashes` and, if possible, the job's description. Also returns the log index of the
+    /// placement before that.
+    pub(super) async fn cover_results(
+        &self,
+        entry: &JobEntry,
+        hashes: &[Hash],
+    ) -> Result<(Coverage, u64), JobError> {
         let mut description = entry.spec.description.find_stored_hash();
         let mut retry_delay = MIN_RETRY_DELAY;
         loop {
             let log_index = self.control.get_placement_log_index();
             let hashes = hashes.iter().copied().chain(description).collect();
             match self.request_coverage(entry, hashes, Priority::Awaited, false).await {
-                Ok(mut coverage) => {
-                    mark_output_coverage(&mut coverage, self.get_closed_epoch(entry.spec.tenant));
-                    return Ok(create_accept_commands(entry.id, coverage, log_index));
-                }
+                Ok(coverage) => return Ok((coverage, log_index)),
                 Err(error) if retry_delay > MAX_RETRY_DELAY => {
                     return Err(JobError::Unavailable(format!("cannot pack the outputs: {error}")));
                 }
@@ -248,8 +269,17 @@ impl Jobs {
             self.storage.restore_job_objects(entry.id, &[hash]).await;
         }
         let coverage = result.map_err(|error| JobError::Unavailable(error.to_string()))?;
-        let commands = create_accept_commands(entry.id, coverage, log_index);
-        self.control.propose(Command::Batch(commands)).await?;
+        if !is_accepted && !acceptance.wait_for_confirmation().await {
+            let inputs = list_stored_objects(graph).map(|(_, hash)| hash).collect();
+            if !self.storage.confirm_job_inputs(entry.spec.tenant, UnconfirmedInputs(inputs)).await
+            {
+                return Err(JobError::Unavailable("the record of an input is unreachable".into()));
+            }
+        }
+        let precondition = create_precondition(&coverage, log_index);
+        let commands =
+            precondition.into_iter().chain([Command::Accept { job: entry.id, coverage }]);
+        self.control.propose(Command::Batch(commands.collect())).await?;
         Ok(())
     }
 
@@ -262,7 +292,8 @@ impl Jobs {
     ) -> Result<Coverage, ArchiveError> {
         let previous_coverage = self.storage.find_coverage(entry.id).map(|(_, coverage)| coverage);
         let token = self.read_fencing_token(entry.spec.tenant, entry.id);
-        let options = PackingOptions { priority, is_deferrable, job: Some(entry.id) };
+        let job = entry.end.is_none().then_some(entry.id);
+        let options = PackingOptions { priority, is_deferrable, job };
         self.archive.cover_job(CoverJob { token, hashes, previous_coverage, options }).await
     }
 }

@@ -2,8 +2,8 @@
 
 use super::Jobs;
 use crate::services::STEP_STATE_BYTES;
-use crate::types::{JobError, JobSettings, RETRY_AFTER};
-use hashfold_control::{ControlError, JobEntry};
+use crate::types::{JobError, JobOptions, JobSettings, RETRY_AFTER};
+use hashfold_control::{ControlError, JobEntry, Rejection};
 use hashfold_model::{JobId, SharedLimit, TenantId};
 
 /// Bounds a coordinator's memory. A single job is limited only by `check_graph_memory`.
@@ -84,9 +84,46 @@ impl Jobs {
         let result = check_limits();
         if self.control.get_job(job)?.is_some() { Ok(()) } else { result }
     }
+
+    /// Gives a job without a budget the free credits of its tenant's monthly limit.
+    pub(super) async fn apply_monthly_limit(
+        &self,
+        tenant: TenantId,
+        job: JobId,
+        options: JobOptions,
+    ) -> Result<JobOptions, JobError> {
+        let get_balance = || self.control.get_monthly_balance(tenant, self.read_clock_ms());
+        if options.is_evaluation || get_balance().limit.is_none() {
+            return Ok(options);
+        }
+        // This node may not know yet that a job has finished, or that `job` has started.
+        self.control.wait_for_read_barrier().await?;
+        match get_balance().grant_budget(options.budget) {
+            Ok(budget) => {
+                Ok(JobOptions { has_monthly_budget: budget != options.budget, budget, ..options })
+            }
+            Err(_) if self.control.get_job(job)?.is_some() => Ok(options),
+            Err(rejection) => Err(ControlError::Rejected(rejection).into()),
+        }
+    }
+}
+
+/// Makes a rejected `Start` retryable if the monthly limit set the budget in `options`. The credits
+/// have fallen since, and a repeated submission gets a smaller budget.
+pub(super) fn convert_start_error(error: JobError, options: &JobOptions) -> JobError {
+    match error {
+        JobError::MonthlyLimitReached(_) if options.has_monthly_budget => {
+            ControlError::Rejected(Rejection::MonthlyCreditsReserved).into()
+        }
+        error => error,
+    }
 }
 
 /// A job that started before its options had this count has only its labels.
 fn count_queued_steps(entry: &JobEntry) -> u64 {
-    entry.spec.decode_options().0.unwrap_or_else(|| JobSettings::from_entry(entry).step_count)
+    entry
+        .spec
+        .decode_options()
+        .queued_step_count
+        .unwrap_or_else(|| JobSettings::from_entry(entry).step_count)
 }

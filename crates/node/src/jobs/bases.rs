@@ -8,9 +8,9 @@ use super::submission::ReceivedGraph;
 use crate::coordinator::{PendingManifest, RunDriver};
 use crate::rpc::{CALL_TIMEOUT, SubmitChanges};
 use crate::storage::Description;
-use crate::types::{GraphChanges, JobError, JobOptions, list_stored_objects};
+use crate::types::{GraphChanges, JobError, JobOptions, JobSettings, list_stored_objects};
 use hashfold_control::{Attachment, Command, JobEnd};
-use hashfold_model::{DiskId, GraphDelta, Hash, JobId, Set, StepOrigins, TenantId};
+use hashfold_model::{DiskId, Graph, GraphDelta, Hash, JobId, Set, StepOrigins, TenantId};
 use hashfold_scheduler::{Inheritance, Manifest, RunContext};
 use std::{collections::VecDeque, sync::Arc};
 
@@ -45,7 +45,9 @@ impl Jobs {
         changes: GraphChanges,
         options: JobOptions,
     ) -> Result<(), JobError> {
-        let entry = self.control.get_job(changes.base)?.filter(|entry| entry.spec.tenant == tenant);
+        let entry = self.control.get_job(changes.base)?.filter(|entry| {
+            entry.spec.tenant == tenant && !JobSettings::from_entry(entry).options.has_shared_steps
+        });
         let coordinator = entry.ok_or(JobError::NotFound)?.coordinator;
         let request = SubmitChanges { tenant, job, changes, options };
         if coordinator == self.index {
@@ -82,7 +84,7 @@ impl Jobs {
             });
             let (hashes, graph, origins) = applied.map_err(JobError::from_graph_error)?;
             let description = Description { graph: graph.into(), hashes: hashes.into() };
-            let is_superseded = base.shares_template(&description);
+            let is_superseded = base.shares_template(&description.graph);
             tracing::debug!(%job, "applied the changes");
             let max_bytes = changes.max_description_bytes;
             let received = ReceivedGraph::Changed { description, base, origins, max_bytes };
@@ -172,17 +174,24 @@ impl Base {
         self.manifest.peek().and_then(Option::as_ref).expect("`start_from_base` has awaited it")
     }
 
-    /// The blobs that were the tenant's when the job started, and are until they have a tombstone.
-    /// A literal is not among them, and neither is a tree, whose entries a later job must guard.
-    pub fn list_verified_blobs(&self) -> Set<Hash> {
-        let Some(trees) = &self.verified_trees else { return Set::default() };
-        let mut hashes: Set<Hash> =
-            list_stored_objects(&self.description.graph).map(|(_, hash)| hash).collect();
-        trees.iter().for_each(|tree| _ = hashes.remove(tree));
-        hashes
+    /// The stored objects of `graph`, apart from the blobs that were the tenant's when the base's job
+    /// started, and are until they have a tombstone. A literal is not among those, and neither is a
+    /// tree, whose entries a later job must guard.
+    pub fn list_unverified_objects(&self, graph: &Graph) -> Vec<(u32, Hash)> {
+        let (objects, base_graph) = (list_stored_objects(graph), &self.description.graph);
+        let Some(trees) = &self.verified_trees else { return objects.collect() };
+        let trees = Set::from_iter(trees);
+        if self.shares_template(graph) {
+            let is_changed = |index: u32, hash| base_graph.objects()[index as usize] != hash;
+            return objects
+                .filter(|(i, hash)| is_changed(*i, *hash) || trees.contains(hash))
+                .collect();
+        }
+        let known = Set::from_iter(list_stored_objects(base_graph).map(|(_, hash)| hash));
+        objects.filter(|(_, hash)| !known.contains(hash) || trees.contains(hash)).collect()
     }
 
-    pub fn shares_template(&self, description: &Description) -> bool {
-        self.description.graph.shares_template(&description.graph)
+    pub fn shares_template(&self, graph: &Graph) -> bool {
+        self.description.graph.shares_template(graph)
     }
 }

@@ -1,78 +1,91 @@
-//! Tells a tenant what a graph would cost, from its own history alone.
+//! Tells a tenant what a graph would cost. No answer depends on another tenant's objects or jobs.
 
 use super::Jobs;
-use crate::billing::Payments;
-use crate::logging::LogError;
+use crate::billing::{Payments, SharedPayments};
 use crate::storage::Description;
 use crate::types::{Estimate, JobError, list_outputs};
 use bytes::Bytes;
-use hashfold_model::{Edge, Hash, Map, Operation, StepIndex, TenantId};
+use hashfold_estimate::SizedGraph;
+use hashfold_model::{Graph, Handle, Hash, Map, Object, StepIndex, StepRecord, TenantId};
 use hashfold_replication::Effort;
 
-const RECENT_JOB_COUNT: usize = 20;
 /// Each record may have a log of 8 KiB.
-const RECORD_BATCH_SIZE: usize = 4096;
+pub(super) const RECORD_BATCH_SIZE: usize = 4096;
+
+pub(super) fn get_result(record: &StepRecord) -> Option<Handle> {
+    record.evidence.first()?.outcome.get_value()
+}
 
 impl Jobs {
-    /// The estimate is an upper bound on the executions: it cannot foresee early cutoff.
+    /// It counts every step that may execute, since it cannot foresee early cutoff. `local_sizes`
+    /// are those of objects that the client would upload if the tenant lacked them.
     pub async fn estimate_job(
         &self,
         tenant: TenantId,
         description: Bytes,
+        local_sizes: &Map<Hash, u64>,
     ) -> Result<Estimate, JobError> {
         let (graph, _memory) = self.storage.decode_description(tenant, &description)?;
         let Description { graph, hashes } = self.storage.hash_description(graph).await;
-        let prices = self.load_mean_prices(tenant).await?;
+        let shared_jobs = self.storage.load_shared_jobs(tenant).await?;
+        let mut shared_payments = SharedPayments::new(self, &shared_jobs);
         let mut payments = Payments::new(self, tenant);
-        let mut is_paid = Vec::with_capacity(hashes.len());
+        let mut paid_sizes = Vec::with_capacity(hashes.len());
         for keys in hashes.chunks(RECORD_BATCH_SIZE) {
             let records = self.replication.read_step_records(keys, Effort::Fast).await;
-            let is_record_paid = |record: Option<_>| record.is_some_and(|r| payments.is_paid(&r));
-            is_paid.extend(records.into_iter().map(is_record_paid));
+            for (key, record) in keys.iter().zip(records) {
+                let paid =
+                    record.filter(|r| payments.is_paid(r) || shared_payments.is_paid(key, r));
+                paid_sizes.push(paid.map(|r| get_result(&r).map_or(0, |result| result.size)));
+            }
         }
         let mut answered = vec![true; graph.step_count()];
         list_outputs(&graph).into_iter().for_each(|step| answered[step as usize] = false);
-        let (mut price, mut unpriced_step_count) = (0.0, 0);
-        for (index, is_paid) in is_paid.into_iter().enumerate().rev() {
-            answered[index] |= is_paid;
-            if answered[index] {
-                continue;
-            }
-            let step = index as StepIndex;
-            graph.iterate_demands(step).for_each(|input| answered[input as usize] = false);
-            if let Operation::Apply(_) = graph.get_operation(step) {
-                let mean_price = match graph.get_edges(step)[0] {
-                    Edge::Object(module) => prices.get(&graph.objects()[module as usize]),
-                    _ => None,
-                };
-                unpriced_step_count += u64::from(mean_price.is_none());
-                price += mean_price.unwrap_or(&1.0);
+        for (index, paid_size) in paid_sizes.iter().enumerate().rev() {
+            answered[index] |= paid_size.is_some();
+            if !answered[index] {
+                let inputs = graph.iterate_demands(index as StepIndex);
+                inputs.for_each(|input| answered[input as usize] = false);
             }
         }
-        Ok(Estimate { answered, estimated_price: price.round() as u64, unpriced_step_count })
+        let steps: Vec<StepIndex> =
+            (0..graph.step_count() as StepIndex).filter(|step| !answered[*step as usize]).collect();
+
+        let mut sizes = local_sizes.clone();
+        let handles = self.find_handles(tenant, &graph, graph.objects()).await;
+        sizes.extend(handles.values().map(|handle| (handle.hash, handle.size)));
+        let missing_objects: Vec<Hash> =
+            graph.objects().iter().filter(|hash| !handles.contains_key(hash)).copied().collect();
+        let object_sizes = graph.objects().iter().map(|hash| sizes.get(hash).copied());
+        let sized = SizedGraph::new(&graph, object_sizes, paid_sizes);
+        let modules = self.run_in_place(steps.len(), || sized.list_history_modules(&steps));
+        let mut history = self.load_history(tenant, &modules).await?;
+        let view = self.get_view();
+        let workers = view.members().iter().filter(|member| member.can_execute());
+        let slot_count = workers.map(|member| u64::from(member.slot_count)).sum();
+        // A few steps can have long programs, which are parsed.
+        let item_count = steps.len().max(description.len());
+        let prediction =
+            self.run_in_place(item_count, || sized.predict_job(&steps, &mut history, slot_count));
+        Ok(Estimate { answered, prediction, missing_objects })
     }
 
-    async fn load_mean_prices(&self, tenant: TenantId) -> Result<Map<Hash, f64>, JobError> {
-        let mut totals: Map<Hash, (u64, u64)> = Map::default();
-        let jobs = self.control.list_jobs(tenant, 0, 10 * RECENT_JOB_COUNT)?;
-        let paid =
-            jobs.iter().filter(|job| job.end.as_ref().is_some_and(|end| end.totals.price > 0));
-        for entry in paid.take(RECENT_JOB_COUNT) {
-            // An unreachable report only leaves more steps in `unpriced_step_count`.
-            for usage in self
-                .load_job_usage(entry)
-                .await
-                .log_error("read the usage of a job")
-                .unwrap_or_default()
-            {
-                if let Ok(module) = usage.procedure.parse() {
-                    let total = totals.entry(module).or_default();
-                    *total = (total.0 + usage.price, total.1 + usage.execution_count);
-                }
-            }
+    /// Those of `hashes` that the tenant has stored, and the literals of `graph`.
+    pub(super) async fn find_handles(
+        &self,
+        tenant: TenantId,
+        graph: &Graph,
+        hashes: &[Hash],
+    ) -> Map<Hash, Handle> {
+        let literals =
+            graph.literals().iter().map(|bytes| Object::from_blob(bytes.clone()).handle());
+        let mut handles: Map<Hash, Handle> = literals.map(|handle| (handle.hash, handle)).collect();
+        let hashes: Vec<Hash> =
+            hashes.iter().filter(|hash| !handles.contains_key(hash)).copied().collect();
+        for batch in hashes.chunks(RECORD_BATCH_SIZE) {
+            let locations = self.replication.locate_objects(Some(tenant), batch).await;
+            handles.extend(locations.into_iter().flatten().map(|l| (l.handle.hash, l.handle)));
         }
-        let mean =
-            |(module, (price, count)): (Hash, (u64, u64))| (module, price as f64 / count as f64);
-        Ok(totals.into_iter().map(mean).collect())
+        handles
     }
 }

@@ -18,7 +18,7 @@ use hashfold_control::{
 use hashfold_model::{Graph, Hash, Outcome};
 use hashfold_scheduler::{Bill, Progress, RunContext, StepResolution};
 use std::sync::{Arc, atomic::Ordering};
-use std::time::Duration;
+use std::{future::ready, time::Duration};
 use tokio::time::Instant;
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -110,8 +110,13 @@ impl Jobs {
         live.status.lock().totals.step_count = step_count;
         let preparing = self.obtain_prepared_job(entry, &options, live, requires_whole_costs);
         // A cancelled job is prepared too, since only the records show which steps it must pay for.
-        let Some(Some(PreparedJob { memory: _memory, mut driver, start_time, verified_trees })) =
-            run_with_cancellation_timeout(live, CANCELLED_CLAIM_TIMEOUT, preparing).await
+        let Some(Some(PreparedJob {
+            memory: _memory,
+            mut driver,
+            start_time,
+            verified_trees,
+            confirmation,
+        })) = run_with_cancellation_timeout(live, CANCELLED_CLAIM_TIMEOUT, preparing).await
         else {
             self.finish_unbilled_job(entry, live, None).await;
             return Ok(());
@@ -121,7 +126,7 @@ impl Jobs {
         let graph = driver.progress.graph().clone();
         let partition_failure = driver.wait_for_partition_failure();
         let mut observer = ProgressObserver::new(self, live, &options, start_time);
-        let acceptance = Acceptance::start();
+        let acceptance = Acceptance::start(confirmation);
         let running = async {
             let driving = async {
                 self.drive_job(driver, &options, &mut observer).await;
@@ -129,9 +134,15 @@ impl Jobs {
                     self.wait_for_input_coverage(entry, &mut driver.progress, live, &acceptance)
                         .await;
                 }
+                let is_confirmed = acceptance.wait_for_confirmation().await;
+                if !is_confirmed && self.storage.find_coverage(entry.id).is_none() {
+                    self.storage.confirm_few_inputs(entry.spec.tenant, &graph).await;
+                }
+                is_confirmed
             };
-            if live.cancel_requested.run_until_cancelled(driving).await.is_some() {
-                let trees = verified_trees.as_deref();
+            if let Some(is_confirmed) = live.cancel_requested.run_until_cancelled(driving).await {
+                // A later job confirms no input that its base has verified.
+                let trees = verified_trees.as_deref().filter(|_| is_confirmed);
                 let finishing = self.retry_finish(entry, live, driver, &mut observer, trees);
                 let timeout = CANCELLED_PUBLICATION_TIMEOUT;
                 if let Some(result) = run_with_cancellation_timeout(live, timeout, finishing).await
@@ -166,8 +177,10 @@ impl Jobs {
         requires_whole_costs: bool,
     ) -> Option<PreparedJob> {
         // A concurrent submission with the same ID, which the log rejects, may have left its plan.
-        if let Some((spec, prepared)) = self.prepared.lock().remove(&entry.id)
+        let submitted = self.prepared.lock().remove(&entry.id);
+        if let Some((spec, preparation)) = submitted
             && spec == entry.spec
+            && let Some(prepared) = preparation.into_job().await
             && self.knows_all_suspects(&prepared.driver.progress)
         {
             return Some(prepared);
@@ -188,16 +201,29 @@ impl Jobs {
                         false => self.coordinator.adopt_job(&context, entry.epoch).await,
                     }
                 };
-                let (takeover, description) =
+                let (mut takeover, description) =
                     tokio::join!(biased; adopting, self.storage.hash_description(graph));
-                let authorization = Authorization::NeededObjects;
-                let (mut driver, _) = self
-                    .prepare_job(description, context, None, Some(takeover), authorization)
-                    .await?;
                 // One node can finish a job whose owners keep failing, or cannot reach one another.
-                driver.may_split &= entry.epoch < FIRST_DELAYED_EPOCH
+                takeover.may_split = entry.epoch < FIRST_DELAYED_EPOCH
                     && !live.has_exceeded_budget.load(Ordering::Relaxed);
-                Ok(PreparedJob { driver, start_time, verified_trees: None, memory })
+                let authorization = Authorization::NeededObjects;
+                let (planning, _) = self
+                    .prepare_job(
+                        description.graph,
+                        ready(description.hashes),
+                        context,
+                        None,
+                        Some(takeover),
+                        authorization,
+                    )
+                    .await?;
+                Ok(PreparedJob {
+                    driver: planning.await,
+                    start_time,
+                    verified_trees: None,
+                    confirmation: None,
+                    memory,
+                })
             };
             match preparing.await {
                 Ok(prepared) => return Some(prepared),
@@ -285,7 +311,11 @@ impl Jobs {
         verified_trees: Option<&[Hash]>,
     ) -> Result<(), JobError> {
         let tenant = entry.spec.tenant;
-        tracing::debug!(job = %entry.id, "the outputs are durable");
+        let ledger = driver.progress.ledger();
+        match ledger.lacks_cost() || ledger.exceeds_budget() {
+            true => tracing::debug!(job = %entry.id, "the ledger has stopped the run"),
+            false => tracing::debug!(job = %entry.id, "the outputs are durable"),
+        }
         self.prefetch_small_results(&driver.progress);
         driver.progress.queue_remaining_origins();
         driver.flush_records().await;
@@ -330,19 +360,21 @@ impl Jobs {
             let mut ending = live.add_progress(finish.clone());
             if observer.options.requires_acceptance {
                 let covering = self.cover_outputs(entry, &report, &finish).await;
-                // An output may have been lost since it was stored.
-                let mut commands = covering.inspect_err(|_| progress.reconfirm_outputs())?;
+                // An output of any partition may have been lost or removed since it was stored.
+                let mut commands = covering.inspect_err(|_| driver.request_reconfirmation())?;
                 commands.push(ending);
                 ending = Command::Batch(commands);
             }
+            let progress = &mut driver.progress;
             let entries = list_new_publications(progress, &report);
             tracing::debug!(job = %entry.id, "publishing");
             let publish = Command::Publish { tenant, last_fault_count, entries };
             let guard = Command::Settle(settlement.create_next_guard());
             // A fault that this run has not seen stops the batch, and the loop applies it.
             // `guard` also stops each part of a large `Publish` once the job has ended.
-            let commands = [Command::Settle(settlement), guard.clone(), publish]
+            let commands = (progress.get_write_condition().map(Command::ExpectWriteCondition))
                 .into_iter()
+                .chain([Command::Settle(settlement), guard.clone(), publish])
                 .chain(self.coordinator.create_sample_command(progress));
             let commands = commands.chain([guard, ending]).collect();
             let proposing = self.retention.propose_results(tenant, &report.outputs, commands);
@@ -365,6 +397,12 @@ impl Jobs {
                 Ok(applied) if applied.faulted_keys.is_empty() => return Ok(()),
                 Ok(_) => {}
                 Err(ControlError::Rejected(Rejection::StaleSettlement(_))) => {
+                    driver.flush_records().await
+                }
+                Err(ControlError::Rejected(Rejection::StaleWriteCondition)) => {
+                    tracing::trace!(target: "mechanism", "stale write condition");
+                    driver.request_reconfirmation();
+                    driver.drive(|progress| observer.observe(progress)).await;
                     driver.flush_records().await
                 }
                 Err(_) if driver.apply_faults() != last_fault_count => {}
@@ -390,9 +428,7 @@ impl Jobs {
         totals: JobTotals,
         report: &StoredReport,
     ) -> Result<Command, JobError> {
-        let bytes = report.encode();
-        let report =
-            self.storage.store_attachment(entry.spec.tenant, entry.id, bytes.into()).await?;
+        let report = self.storage.store_report(entry, report.encode().into()).await?;
         let end = JobEnd { state, totals, report, finished_at_ms: self.read_clock_ms() };
         Ok(Command::Finish { job: entry.id, end })
     }
@@ -417,7 +453,8 @@ impl Jobs {
             let settle = Command::Settle(settlement.await);
             observer.publish_status(&mut driver.progress);
             let report = build_report(&mut driver.progress, live, observer.options);
-            let report = StoredReport { outputs: Vec::new(), ..report };
+            let step_failure = live.status.lock().step_failure.clone();
+            let report = StoredReport { outputs: Vec::new(), step_failure, ..report };
             let totals = live.status.lock().totals;
             let state = EndState::Cancelled;
             let finish = match self.create_finish_command(entry, state, totals, &report).await {

@@ -16,11 +16,11 @@ impl Jobs {
     ) -> Result<(u64, Vec<Answer>), JobError> {
         let (graph, _memory) = self.storage.decode_description(tenant, &description)?;
         let Description { graph, hashes } = self.storage.hash_description(graph).await;
-        let outputs = || graph.labels().iter().filter(|label| label.is_output);
+        let outputs = || graph.labels().iterate_outputs();
         let keys: Vec<Hash> = outputs().map(|label| hashes[label.step as usize]).collect();
         let mut answers = self.lookup_results(tenant, &keys).await?;
         for (answer, label) in answers.iter_mut().zip(outputs()) {
-            answer.name = Some(label.name.clone());
+            answer.name = Some(label.name.to_owned());
         }
         Ok((graph.labels().len() as u64, answers))
     }

@@ -3,7 +3,7 @@
 //! The step's record names one job as a hint. The same step may be in other jobs, with its inputs
 //! as literals or under other roots, so the others are searched if that job no longer serves.
 
-use super::Jobs;
+use super::{Jobs, StepScope};
 use crate::storage::Description;
 use crate::types::{JobError, list_needed_objects};
 use futures::{StreamExt, stream};
@@ -31,18 +31,21 @@ impl Jobs {
     /// one whose inputs are still stored, if there is any.
     pub async fn describe_step(
         &self,
-        tenant: TenantId,
+        scope: impl Into<StepScope>,
         computation: Hash,
     ) -> Result<(Arc<Graph>, StepIndex), JobError> {
-        let Candidate { graph, step, .. } = self.locate_step(tenant, computation).await?;
+        let Candidate { graph, step, .. } = self.locate_step(scope.into(), computation).await?;
         Ok((graph, step))
     }
 
     pub(super) async fn locate_step(
         &self,
-        tenant: TenantId,
+        StepScope { tenant, job }: StepScope,
         computation: Hash,
     ) -> Result<Candidate, JobError> {
+        if let Some(job) = job {
+            return self.inspect_job(&self.storage.find_job(tenant, job).await?, computation).await;
+        }
         let origin = match self.storage.find_origin(tenant, computation).await {
             Err(error @ (JobError::Unavailable(_) | JobError::Lost(_))) => {
                 // Any mistyped hash gets here, so only a returned one is worth reading every job.

@@ -3,10 +3,11 @@
 use super::Jobs;
 use super::bases::Base;
 use crate::coordinator::{RunDriver, RunGoal, Takeover};
-use crate::storage::{Description, UnconfirmedInputs, check_input_statuses};
+use crate::storage::{InputConfirmation, check_input_statuses};
 use crate::types::{JobError, list_needed_objects, list_outputs, list_stored_objects};
+use futures::future::{BoxFuture, FutureExt};
 use hashfold_control::Lookup;
-use hashfold_model::{Graph, Hash, Kind, Location, Set, StepIndex, StepOrigins};
+use hashfold_model::{Graph, Hash, Kind, Location, StepIndex, StepOrigins};
 use hashfold_replication::LocateError;
 use hashfold_scheduler::{Inheritance, Progress, RunContext, Topology};
 use std::sync::Arc;
@@ -66,25 +67,39 @@ pub(super) enum Authorization {
 /// The stored objects that the preparation of a job has located.
 pub(super) struct LocatedInputs {
     pub trees: Vec<Hash>,
-    pub unconfirmed: UnconfirmedInputs,
+    /// A resumed job has none.
+    pub confirmation: Option<InputConfirmation>,
 }
 
 impl Jobs {
-    /// Prunes and plans a job, and returns the objects that it located. A resumed
+    /// Prunes a job and locates its objects. The future plans it, once its lookups have ended. A resumed
     /// one was authorized before `Start`, and objects that it cannot locate now are restored later.
     pub(super) async fn prepare_job(
         &self,
-        description: Description,
+        graph: Arc<Graph>,
+        hashing: impl Future<Output = Arc<Vec<Hash>>>,
         context: RunContext,
         base: Option<(Arc<Base>, StepOrigins)>,
         mut takeover: Option<Takeover>,
         authorization: Authorization,
-    ) -> Result<(RunDriver, LocatedInputs), JobError> {
+    ) -> Result<(BoxFuture<'static, RunDriver>, LocatedInputs), JobError> {
         let RunContext { job, tenant, is_resumed, executes_twice, .. } = context;
         let (base, origins) = base.unzip();
-        let topology = base.as_ref().filter(|base| base.shares_template(&description));
+        let topology = base.as_ref().filter(|base| base.shares_template(&graph));
         let topology = topology.map(|base| base.get_manifest().topology.clone());
-        let Description { graph, hashes } = description;
+        let start_locating = |is_needed| {
+            let (graph, base, context) = (graph.clone(), base.clone(), context.clone());
+            let locating =
+                self.clone().locate_inputs(graph, is_needed, base, authorization, context);
+            self.tasks.spawn_with_result(locating)
+        };
+        // Pruning cannot spare any object then, so the replicas answer while this node hashes.
+        let locates_all = authorization == Authorization::AllObjects && base.is_none();
+        let early_locating = locates_all.then(|| start_locating(None));
+        // A job with a base executes few steps.
+        let speed_survey = base.is_none().then(|| self.coordinator.start_speed_survey(&graph));
+        let hashes = hashing.await;
+        tracing::debug!(%job, "hashed the steps");
         let outputs = list_outputs(&graph);
         let keys: Vec<Hash> = outputs.iter().map(|step| hashes[*step as usize]).collect();
         let mut publications = self.fault_log.read_trusted_publications(tenant, &keys)?;
@@ -112,7 +127,7 @@ impl Jobs {
             (0..).zip(&mut is_needed).for_each(|(step, is_needed)| *is_needed &= !is_remote(step));
             takeover.mark_known_steps(graph.step_count())
         });
-        let is_adopted = |step: StepIndex| is_adopted.get(step as usize) == Some(&true);
+        let is_adopted = move |step: StepIndex| is_adopted.get(step as usize) == Some(&true);
         tracing::debug!(%job, "pruned the graph");
 
         let lookups = match is_resumed {
@@ -121,14 +136,7 @@ impl Jobs {
             }),
             false => self.coordinator.start_staged_lookups(&context, &graph, &hashes, &is_needed),
         };
-        let locating = self.clone().locate_inputs(
-            graph.clone(),
-            is_needed,
-            base.clone(),
-            authorization,
-            context.clone(),
-        );
-        let locating = self.tasks.spawn_with_result(locating);
+        let locating = early_locating.unwrap_or_else(|| start_locating(Some(is_needed)));
         let mut progress = self.run_in_place(graph.step_count(), || {
             let topology = topology.unwrap_or_else(|| Topology::new(&graph, &outputs).into());
             let (graph, outputs) = (graph.clone(), outputs.clone());
@@ -147,87 +155,86 @@ impl Jobs {
             .filter(|(_, is_covered)| *is_covered)
             .for_each(|(step, _)| progress.apply_known_origin(step));
         tracing::debug!(%job, "created progress");
-        self.coordinator.apply_lookups(&mut progress, lookups, takeover.as_mut()).await;
-        tracing::debug!(%job, "looked up the steps");
         let stopping = || JobError::Unavailable("the node is stopping".into());
-        let (locations, unconfirmed) = locating.await.ok_or_else(stopping)?;
-        let trees = match apply_locations(&mut progress, locations) {
+        let (indexes, locations, confirmation) = locating.await.ok_or_else(stopping)?;
+        let trees = match apply_locations(&mut progress, indexes, locations) {
             Err(_) if is_resumed => Vec::new(),
             result => result?,
         };
-        let is_resolved =
-            |step| is_adopted(step) || inheritance.as_ref().is_some_and(|i| i.has_value(step));
-        self.coordinator.resolve_stored_selections(&mut progress, is_resolved).await;
         tracing::debug!(%job, "located the inputs");
-        let mut driver = match takeover {
-            Some(takeover) => takeover.into_driver(&self.coordinator, progress),
-            None => {
-                let mut driver = RunDriver::new(&self.coordinator, progress, RunGoal::Return);
-                driver.may_split = true;
-                driver
+        let coordinator = self.coordinator.clone();
+        let planning = async move {
+            coordinator.apply_lookups(&mut progress, lookups, takeover.as_mut()).await;
+            tracing::debug!(%job, "looked up the steps");
+            let is_resolved =
+                |step| is_adopted(step) || inheritance.as_ref().is_some_and(|i| i.has_value(step));
+            coordinator.resolve_stored_selections(&mut progress, is_resolved).await;
+            progress.set_fast_nodes(speed_survey.unwrap_or_default().list_fast_nodes());
+            let mut driver = match takeover {
+                Some(takeover) => takeover.into_driver(&coordinator, progress),
+                None => {
+                    let mut driver = RunDriver::new(&coordinator, progress, RunGoal::Return);
+                    driver.allow_split();
+                    driver
+                }
+            };
+            if let Some((base, inheritance)) = base.zip(inheritance)
+                && base.view_version == driver.get_confirmed_view_version()
+            {
+                driver.progress.inherit_durability(&inheritance);
             }
+            driver.update_plan();
+            tracing::debug!(%job, "planned the steps");
+            driver
         };
-        if let Some((base, inheritance)) = base.zip(inheritance)
-            && base.view_version == driver.get_confirmed_view_version()
-        {
-            driver.progress.inherit_durability(&inheritance);
-        }
-        driver.update_plan();
-        tracing::debug!(%job, "planned the steps");
-        Ok((driver, LocatedInputs { trees, unconfirmed }))
+        Ok((planning.boxed(), LocatedInputs { trees, confirmation }))
     }
 
     /// Locates the objects of the needed steps, and the others that `authorization` covers, apart
-    /// from the blobs that `base` has verified.
+    /// from the blobs that `base` has verified. Without `is_needed`, every step is.
     async fn locate_inputs(
         self,
         graph: Arc<Graph>,
-        is_needed: Vec<bool>,
+        is_needed: Option<Vec<bool>>,
         base: Option<Arc<Base>>,
         authorization: Authorization,
         context: RunContext,
-    ) -> (Vec<LocatedObject>, UnconfirmedInputs) {
-        let objects = self.run_in_place(graph.step_count(), || {
-            let mut objects = list_needed_objects(&graph, &is_needed);
-            let needed_count = objects.len();
-            if authorization == Authorization::AllObjects {
-                let mut known: Set<Hash> =
-                    base.map(|base| base.list_verified_blobs()).unwrap_or_default();
-                known.extend(objects.iter().map(|(_, hash)| *hash));
-                objects
-                    .extend(list_stored_objects(&graph).filter(|(_, hash)| !known.contains(hash)));
-            }
-            let mark_needed =
-                |(offset, (index, hash))| ((offset < needed_count).then_some(index), hash);
-            Vec::from_iter(objects.into_iter().enumerate().map(mark_needed))
-        });
-        let hashes: Vec<Hash> = objects.iter().map(|(_, hash)| *hash).collect();
-        let (locations, unconfirmed) = match context.is_resumed {
-            true => (self.locate_in_parts(None, &hashes).await, UnconfirmedInputs::default()),
-            false => self.storage.locate_job_inputs(context.tenant, &hashes).await,
-        };
-        (objects.into_iter().zip(locations).collect(), unconfirmed)
+    ) -> (Vec<u32>, Vec<Result<Location, LocateError>>, Option<InputConfirmation>) {
+        let (indexes, hashes): (Vec<u32>, Vec<Hash>) =
+            self.run_in_place(graph.step_count(), || {
+                let Some(is_needed) = is_needed else { return list_stored_objects(&graph).unzip() };
+                let mut objects = list_needed_objects(&graph, &is_needed);
+                if let Some(base) = base.filter(|_| authorization == Authorization::AllObjects) {
+                    objects.extend(base.list_unverified_objects(&graph));
+                    objects.sort_by_key(|(index, _)| *index);
+                    objects.dedup();
+                }
+                objects.into_iter().unzip()
+            });
+        if context.is_resumed {
+            return (indexes, self.locate_in_parts(None, &hashes).await, None);
+        }
+        let (locations, confirmation) =
+            self.storage.locate_job_inputs(context.tenant, hashes).await;
+        (indexes, locations, Some(confirmation))
     }
 }
 
-/// The index in the graph's table is `None` for an object that no needed step names.
-type LocatedObject = ((Option<u32>, Hash), Result<Location, LocateError>);
-
-/// Returns the trees among `locations`.
+/// `locations` are those of the graph's objects at `indexes`. Returns the trees among them.
 fn apply_locations(
     progress: &mut Progress,
-    locations: Vec<LocatedObject>,
+    indexes: Vec<u32>,
+    locations: Vec<Result<Location, LocateError>>,
 ) -> Result<Vec<Hash>, JobError> {
-    let mut trees = Vec::new();
-    let apply_location = |((index, hash), result): LocatedObject| {
+    let (mut trees, graph) = (Vec::new(), progress.graph().clone());
+    let apply_location = |(index, result): (u32, Result<Location, LocateError>)| {
+        let hash = graph.objects()[index as usize];
         let status = result.map(|location| {
             trees.extend((location.handle.kind == Kind::Tree).then_some(hash));
-            if let Some(index) = index {
-                progress.set_object(index, location);
-            }
+            progress.set_object(index, location);
         });
         (hash, status)
     };
-    check_input_statuses(locations.into_iter().map(apply_location))?;
+    check_input_statuses(indexes.into_iter().zip(locations).map(apply_location))?;
     Ok(trees)
 }

@@ -7,7 +7,7 @@ use crate::types::{
     Answer, AnswerStatus, FAULT_MESSAGE, JobError, JobReport, JobStatus, LiveStatus, StoredReport,
     Timeline, append_diagnostic,
 };
-use hashfold_control::{Command, JobEntry, Lookup};
+use hashfold_control::{Command, EndState, JobEntry, Lookup};
 use hashfold_model::{Graph, Hash, JobId, Outcome, TenantId};
 use hashfold_replication::Effort;
 use std::{sync::Arc, time::Duration};
@@ -27,19 +27,22 @@ impl Jobs {
         self.transport.call(entry.coordinator, request, STATUS_TIMEOUT).await.ok().flatten()
     }
 
-    /// Returns once the job survives the loss of any minority, or has finished. It fails with
+    /// Returns once the job survives the loss of any minority, or is cancelled. It fails with
     /// `Lost` if the job could never be accepted, because an input has no copy.
     pub async fn wait_until_accepted(&self, tenant: TenantId, job: JobId) -> Result<(), JobError> {
-        let is_accepted = |entry: &JobEntry| entry.coverage.is_some() || entry.end.is_some();
+        let ends_wait = |entry: &JobEntry| entry.coverage.is_some() || entry.end.is_some();
         loop {
             let entry = self.storage.find_job(tenant, job).await?;
-            if is_accepted(&entry) {
-                return self.storage.check_lost_inputs(&entry).await;
+            match &entry.end {
+                _ if entry.coverage.is_some() => return Ok(()),
+                Some(end) if end.state == EndState::Cancelled => return Ok(()),
+                Some(_) => return self.join_late_acceptance(entry).await,
+                None => {}
             }
             let request =
                 GetLiveStatus { job, includes_timeline: false, expedites_acceptance: true };
             self.query_coordinator(&entry, request).await;
-            let waiting = self.storage.wait_for_job(tenant, job, is_accepted);
+            let waiting = self.storage.wait_for_job(tenant, job, ends_wait);
             tokio::time::timeout(ACCEPTANCE_REQUEST_INTERVAL, waiting).await.ok();
         }
     }
@@ -63,8 +66,8 @@ impl Jobs {
         let status = JobStatus::from_entry(&entry);
         Ok(match live {
             _ if entry.end.is_some() => status,
-            Some(LiveStatus { totals, finished_step_count, waiting_for, .. }) => {
-                JobStatus { totals, finished_step_count, waiting_for, ..status }
+            Some(LiveStatus { totals, finished_step_count, waiting_for, step_failure, .. }) => {
+                JobStatus { totals, finished_step_count, waiting_for, step_failure, ..status }
             }
             None => {
                 let waiting_for = Some(format!("its coordinator, node {}", entry.coordinator));
@@ -99,8 +102,7 @@ impl Jobs {
         };
         let entry = self.storage.wait_for_job(tenant, job, has_ended).await?;
         let mut stored = self.storage.load_stored_report(&entry).await;
-        // A job that ends now has just confirmed its outputs.
-        if had_ended
+        if (had_ended || self.has_lost_new_outputs(&entry, &stored).await)
             && !self.control.is_job_released(tenant, job)?
             && self.needs_recovery(tenant, &stored).await
         {
@@ -110,13 +112,24 @@ impl Jobs {
                 recovered => stored = recovered,
             }
         }
-        let StoredReport { usage, timeline, mut outputs, failure_kinds, .. } = stored?;
-        self.reviewer.apply_doubts(tenant, Some(job), &mut outputs).await?;
+        let StoredReport {
+            usage,
+            timeline,
+            mut outputs,
+            failure_kinds,
+            step_failure,
+            precedes_disclosures,
+            ..
+        } = stored?;
+        self.reviewer
+            .apply_invalidations(tenant, Some(job), &mut outputs, precedes_disclosures)
+            .await?;
         let usage = self.complete_usage(&entry, usage)?;
         Ok(JobReport {
             status: JobStatus::from_entry(&entry),
             outputs,
             failure_kinds,
+            step_failure,
             usage,
             timeline,
         })
@@ -203,7 +216,7 @@ impl Jobs {
             Answer { name: None, computation: *computation, status }
         };
         let mut answers: Vec<Answer> = keys.iter().zip(lookups).map(create_answer).collect();
-        let reviewing = self.reviewer.apply_doubts(tenant, None, &mut answers);
+        let reviewing = self.reviewer.apply_invalidations(tenant, None, &mut answers, false);
         tokio::time::timeout(REVIEW_TIMEOUT, reviewing).await.map_err(|_| {
             JobError::Unavailable("the results are being reviewed after a determinism fault".into())
         })??;

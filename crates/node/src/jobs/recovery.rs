@@ -47,6 +47,21 @@ impl Jobs {
         }
     }
 
+    /// A job confirms its outputs before it ends, but only against the failures that the log shows by
+    /// then. Without a coverage, nothing is recovered while three nodes are down.
+    pub(super) async fn has_lost_new_outputs(
+        &self,
+        entry: &JobEntry,
+        stored: &Result<StoredReport, JobError>,
+    ) -> bool {
+        if entry.coverage.is_none() || !self.storage.has_three_nodes_down() {
+            return false;
+        }
+        let Ok(report) = stored else { return true };
+        let hashes = Vec::from_iter(iterate_values(report).map(|(_, hash)| hash));
+        !self.replication.are_closures_readable(entry.spec.tenant, &hashes).await
+    }
+
     /// Replaces a finished job's lost report, and restores or recomputes its lost outputs.
     pub(super) async fn recover_report(
         &self,
@@ -140,12 +155,17 @@ impl Jobs {
         mut seed: Vec<u8>,
     ) -> Result<Vec<Answer>, JobError> {
         let tenant = entry.spec.tenant;
-        let (answers, _) = self.run_evaluation_job(tenant, entry.id, graph, &seed).await?;
+        let answers =
+            self.run_evaluation_job(tenant, entry.id, graph, None, &seed).await?.0.outputs;
         if answers.iter().any(|answer| matches!(answer.status, AnswerStatus::Failed(_))) {
             let inputs = Vec::from_iter(list_stored_objects(graph).map(|(_, hash)| hash));
             if self.replication.are_closures_readable(tenant, &inputs).await {
                 seed.push(1);
-                return Ok(self.run_evaluation_job(tenant, entry.id, graph, &seed).await?.0);
+                return Ok(self
+                    .run_evaluation_job(tenant, entry.id, graph, None, &seed)
+                    .await?
+                    .0
+                    .outputs);
             }
         }
         Ok(answers)
@@ -165,11 +185,11 @@ impl Jobs {
         entry: &JobEntry,
         Description { graph, hashes }: &Description,
     ) -> Result<StoredReport, JobError> {
-        let labels = || graph.labels().iter().filter(|label| label.is_output);
+        let labels = || graph.labels().iterate_outputs();
         let keys: Vec<Hash> = labels().map(|label| hashes[label.step as usize]).collect();
         let mut outputs = self.lookup_results(entry.spec.tenant, &keys).await?;
         for (answer, label) in outputs.iter_mut().zip(labels()) {
-            answer.name = Some(label.name.clone());
+            answer.name = Some(label.name.to_owned());
             if answer.status == AnswerStatus::NotFound {
                 answer.status = AnswerStatus::Failed(LOST_CAUSE_MESSAGE.into());
             }

@@ -70,6 +70,7 @@ impl<'a> ProgressObserver<'a> {
             execution_count: totals.execution_count,
             executing_us: totals.executing_us,
             waiting_us: totals.waiting_us,
+            queued_us: totals.queued_us,
             transferred_bytes: if counts_transfers { totals.transferred_bytes } else { 0 },
         };
         let mut run = progress.compute_status();
@@ -81,11 +82,16 @@ impl<'a> ProgressObserver<'a> {
             elapsed_us,
             executing_us: nodes.iter().map(|node| node.executing_us).sum(),
             waiting_us: nodes.iter().map(|node| node.waiting_us).sum(),
+            queued_us: nodes.iter().map(|node| node.queued_us).sum(),
             finished_step_count: run.finished_step_count,
         };
         let mut status = self.live.status.lock();
         status.finished_step_count = sample.finished_step_count;
         status.waiting_for = describe_wait(&run);
+        if status.step_failure.is_none() {
+            status.step_failure =
+                run.failure.map(|(step, error)| describe_failure(progress, step, &error));
+        }
         status.totals.execution_count = earlier_bill.execution_count + run.execution_count;
         status.totals.transferred_bytes = nodes.iter().map(|node| node.transferred_bytes).sum();
         status.totals.price = earlier_bill.price + run.price;
@@ -124,6 +130,20 @@ impl LiveJob {
     }
 }
 
+fn format_step(progress: &Progress, step: StepIndex, name: Option<&str>) -> String {
+    match name {
+        Some(name) => format!("step {}", quote_name(name)),
+        None => format!("step {}", progress.hashes()[step as usize]),
+    }
+}
+
+fn describe_failure(progress: &Progress, step: StepIndex, error: &StepError) -> String {
+    let label = progress.graph().labels().iter().find(|label| label.step == step);
+    let step = format_step(progress, step, label.map(|label| label.name));
+    let (summary, log) = split_step_error(error);
+    append_diagnostic(format!("{step} failed: {summary}"), log)
+}
+
 fn describe_wait(status: &RunStatus) -> Option<String> {
     let description = match status.blocker {
         Some(Blocker::UnlocatedObjects { example, count }) => {
@@ -156,7 +176,15 @@ pub(super) fn build_report(
         .map(|(step, answer)| (answer.computation, classify_failure(progress, *step)))
         .collect();
     let (usage, is_from_later_run) = (list_usage(progress), live.has_earlier_run());
-    StoredReport { usage, timeline, outputs, failure_kinds, is_from_later_run }
+    StoredReport {
+        usage,
+        timeline,
+        outputs,
+        failure_kinds,
+        step_failure: None,
+        is_from_later_run,
+        precedes_disclosures: false,
+    }
 }
 
 fn classify_failure(progress: &Progress, output: StepIndex) -> FailureKind {
@@ -211,11 +239,8 @@ fn find_step_beyond_budget(progress: &Progress) -> Option<StepIndex> {
 fn list_answers(progress: &Progress, options: &JobOptions) -> Vec<Answer> {
     let labels = progress.graph().labels();
     let names: LazyCell<Map<StepIndex, &str>, _> =
-        LazyCell::new(|| labels.iter().rev().map(|label| (label.step, &label.name[..])).collect());
-    let name_step = |step: StepIndex| match names.get(&step) {
-        Some(name) => format!("step {}", quote_name(name)),
-        None => format!("step {}", progress.hashes()[step as usize]),
-    };
+        LazyCell::new(|| labels.iter().rev().map(|label| (label.step, label.name)).collect());
+    let name_step = |step: StepIndex| format_step(progress, step, names.get(&step).copied());
     let (budget, mut diagnostic_count) = (DiagnosticBudget::default(), 0);
     let mut describe_error = |step: StepIndex, cause: StepIndex, summary: &str, log: &str| {
         let summary = format!("{} failed: {summary}", name_step(cause));
@@ -232,10 +257,13 @@ fn list_answers(progress: &Progress, options: &JobOptions) -> Vec<Answer> {
         })
     };
     let budget_message = LazyCell::new(|| {
-        let summary = AbortReason::BudgetExhausted { budget: options.budget.unwrap_or_default() };
+        let reason = AbortReason::BudgetExhausted { budget: options.budget.unwrap_or_default() };
+        let origin =
+            if options.has_monthly_budget { " (the rest of the monthly limit)" } else { "" };
+        let summary = format!("{reason}{origin}");
         match find_step_beyond_budget(progress) {
             Some(step) => format!("{summary}, which does not cover {}", name_step(step)),
-            None => summary.to_string(),
+            None => summary,
         }
     });
     let mut determine_status = |step: StepIndex| match progress.get_resolution(step) {
@@ -260,10 +288,10 @@ fn list_answers(progress: &Progress, options: &JobOptions) -> Vec<Answer> {
         // Only the budget stops a job before its outputs are complete.
         _ => AnswerStatus::Failed(budget_message.clone()),
     };
-    let create_answer = |label: &hashfold_model::Label| Answer {
-        name: Some(label.name.clone()),
+    let create_answer = |label: hashfold_model::Label<&str>| Answer {
+        name: Some(label.name.to_owned()),
         computation: progress.hashes()[label.step as usize],
         status: determine_status(label.step),
     };
-    labels.iter().filter(|label| label.is_output).map(create_answer).collect()
+    labels.iterate_outputs().map(create_answer).collect()
 }

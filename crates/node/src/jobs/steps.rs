@@ -1,13 +1,14 @@
 //! Evaluates and verifies any step of an earlier job by its computation hash.
 
-use super::Jobs;
 use super::origins::Candidate;
+use super::{Jobs, StepScope};
 use crate::coordinator::{RunDriver, RunGoal};
 use crate::storage::Description;
 use crate::types::{
-    Answer, AnswerStatus, FAULT_MESSAGE, JobError, JobOptions, describe_step_error,
+    Answer, AnswerStatus, FAULT_MESSAGE, FailureKind, JobError, JobOptions, StoredReport,
+    describe_step_error,
 };
-use hashfold_control::Lookup;
+use hashfold_control::{ControlError, Lookup};
 use hashfold_model::{
     Edge, Graph, GraphBuilder, Hash, JobId, Kind, Label, Map, StepIndex, TenantId,
 };
@@ -18,10 +19,10 @@ impl Jobs {
     /// Returns the step's outcome through a job, which recomputes it if its bytes are gone.
     pub async fn evaluate_step(
         &self,
-        tenant: TenantId,
+        scope: impl Into<StepScope>,
         computation: Hash,
     ) -> Result<Answer, JobError> {
-        match self.run_ancestry(tenant, computation).await {
+        match self.run_ancestry(scope.into(), computation).await {
             Ok((answer, ..)) => Ok(answer),
             Err(JobError::NotFound) => Ok(create_unknown_answer(computation)),
             Err(error) => Err(error),
@@ -30,36 +31,71 @@ impl Jobs {
 
     async fn run_ancestry(
         &self,
-        tenant: TenantId,
+        scope @ StepScope { tenant, .. }: StepScope,
         computation: Hash,
     ) -> Result<(Answer, Arc<Graph>, JobId), JobError> {
         let Candidate { job: parent, graph, step, .. } =
-            self.locate_step(tenant, computation).await?;
+            self.locate_step(scope, computation).await?;
         let ancestry =
             Arc::new(self.run_in_place(graph.step_count(), || extract_ancestry(&graph, step)));
         let (mut answers, job) =
-            self.run_evaluation_job(tenant, parent, &ancestry, &self.create_job_seed()).await?;
+            self.evaluate_within_limit(tenant, parent, &ancestry, &[computation]).await?;
         Ok((Answer { name: None, ..answers.swap_remove(0) }, ancestry, job))
     }
 
-    /// `graph` has at least one output, and so has the result. Calls with equal `seed` are one job.
+    /// Evaluates `graph`, whose outputs are `computations`, without exceeding the tenant's monthly limit.
+    /// Steps that the tenant has paid for need no credits, so they are evaluated at the limit too.
+    async fn evaluate_within_limit(
+        &self,
+        tenant: TenantId,
+        parent: JobId,
+        graph: &Graph,
+        computations: &[Hash],
+    ) -> Result<(Vec<Answer>, JobId), JobError> {
+        let get_balance = || self.control.get_monthly_balance(tenant, self.read_clock_ms());
+        // What a published step demands is free.
+        let needs_budget = get_balance().limit.is_some()
+            && self
+                .control
+                .lookup_publications(tenant, computations)
+                .await?
+                .contains(&Lookup::NotFound);
+        let evaluate = async |budget| {
+            self.run_evaluation_job(tenant, parent, graph, budget, &self.create_job_seed()).await
+        };
+        let (mut report, mut job) = evaluate(needs_budget.then_some(0)).await?;
+        if report.failure_kinds.values().any(|kind| *kind == FailureKind::BudgetExhausted) {
+            let budget = get_balance().grant_budget(None).map_err(ControlError::Rejected)?;
+            (report, job) = evaluate(budget).await?;
+        }
+        Ok((report.outputs, job))
+    }
+
+    /// `graph` has at least one output, and so has the report. Calls with equal `seed` are one job.
+    /// `budget` is what the tenant's monthly limit leaves for it.
     pub(super) async fn run_evaluation_job(
         &self,
         tenant: TenantId,
         parent: JobId,
         graph: &Graph,
+        budget: Option<u64>,
         seed: &[u8],
-    ) -> Result<(Vec<Answer>, JobId), JobError> {
+    ) -> Result<(StoredReport, JobId), JobError> {
         let job = JobId(*Kind::Blob.hash_bytes(seed).0.first_chunk().expect("32 bytes"));
-        let options =
-            JobOptions { is_evaluation: true, parent: Some(parent), ..JobOptions::default() };
+        let options = JobOptions {
+            is_evaluation: true,
+            parent: Some(parent),
+            budget,
+            has_monthly_budget: budget.is_some(),
+            ..JobOptions::default()
+        };
         self.submit_job(tenant, job, graph.encode().into(), options).await?;
         let entry = self.storage.wait_for_job(tenant, job, |entry| entry.end.is_some()).await?;
-        match self.storage.load_stored_report(&entry).await?.outputs {
-            answers if answers.is_empty() => {
+        match self.storage.load_stored_report(&entry).await? {
+            report if report.outputs.is_empty() => {
                 Err(JobError::Unavailable(format!("job {job} was cancelled")))
             }
-            answers => Ok((answers, job)),
+            report => Ok((report, job)),
         }
     }
 
@@ -67,11 +103,12 @@ impl Jobs {
     /// `graph` is the ancestry of the first of `steps`, and `hashes` are its computation hashes.
     pub async fn publish_steps(
         &self,
-        tenant: TenantId,
+        scope: impl Into<StepScope>,
         graph: Graph,
         steps: &[StepIndex],
         hashes: &[Hash],
     ) -> Result<Vec<Answer>, JobError> {
+        let scope @ StepScope { tenant, .. } = scope.into();
         let keys: Vec<Hash> = steps.iter().map(|step| hashes[*step as usize]).collect();
         let answers = self.lookup_results(tenant, &keys).await?;
         // A stored result needs an evaluation too, or the release of the job that returned it would
@@ -82,21 +119,19 @@ impl Jobs {
         if !answers.iter().any(is_missing) && answers.iter().any(|a| a.get_result().is_none()) {
             return Ok(answers);
         }
-        let parent = self.locate_step(tenant, keys[0]).await?.job;
-        Ok(self
-            .run_evaluation_job(tenant, parent, &graph.with_outputs(steps), &self.create_job_seed())
-            .await?
-            .0)
+        let parent = self.locate_step(scope, keys[0]).await?.job;
+        Ok(self.evaluate_within_limit(tenant, parent, &graph.with_outputs(steps), &keys).await?.0)
     }
 
     /// Executes the step, or every step that it depends on too, again on other nodes.
     pub async fn verify_step(
         &self,
-        tenant: TenantId,
+        scope: impl Into<StepScope>,
         computation: Hash,
         covers_ancestry: bool,
     ) -> Result<Answer, JobError> {
-        let (answer, graph, job) = match self.run_ancestry(tenant, computation).await {
+        let scope @ StepScope { tenant, .. } = scope.into();
+        let (answer, graph, job) = match self.run_ancestry(scope, computation).await {
             Err(JobError::NotFound) => return Ok(create_unknown_answer(computation)),
             result => result?,
         };
@@ -189,10 +224,10 @@ pub(super) fn extract_ancestries(graph: &Graph, outputs: BTreeSet<StepIndex>) ->
     let mut output_names = Map::default();
     for label in graph.labels().iter().filter(|label| marks[label.step as usize]) {
         if outputs.contains(&label.step) {
-            output_names.entry(label.step).or_insert_with(|| label.name.clone());
+            output_names.entry(label.step).or_insert_with(|| label.name.to_owned());
         } else {
             let step = new_indexes[label.step as usize];
-            builder.add_label(Label { name: label.name.clone(), step, is_output: false });
+            builder.add_label(Label { name: label.name.to_owned(), step, is_output: false });
         }
     }
     for output in outputs {

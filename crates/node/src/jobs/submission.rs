@@ -1,25 +1,33 @@
 //! From a description to a started job: admission, storing the description, and `Start`.
 
 use super::Jobs;
+use super::admission::convert_start_error;
 use super::bases::Base;
 use super::preparation::{Authorization, LocatedInputs};
 use crate::coordinator::RunDriver;
-use crate::retention::RemovalGuard;
-use crate::services::{GraphReservation, STEP_STATE_BYTES};
-use crate::storage::Description;
+use crate::logging::LogError;
+use crate::retention::{NamedObject, RemovalGuard};
+use crate::services::{GraphReservation, JobMemory, STEP_STATE_BYTES};
+use crate::storage::{Description, InputConfirmation};
 use crate::types::{JobError, JobOptions, JobSettings, list_stored_objects};
 use bytes::Bytes;
-use futures::FutureExt;
+use futures::future::{BoxFuture, FutureExt, OptionFuture};
 use hashfold_control::{Attachment, Command, JobSpec, MAX_INLINE_BYTES};
-use hashfold_model::{Coverage, Graph, Hash, JobId, Kind, StepOrigins, TenantId};
+use hashfold_model::{Coverage, Graph, Hash, JobId, Kind, StepOrigins, TenantId, WriteCondition};
 use hashfold_replication::UploadContents;
+use hashfold_scheduler::RunContext;
 use std::sync::Arc;
 use tokio::time::Instant;
 
+/// The plan of so few steps needs no check of its memory, so `Start` does not wait for their lookups.
+const MAX_CONCURRENTLY_PLANNED_STEP_COUNT: usize = 64;
+/// If a job's write condition fails, it persists all its outputs again.
+const MAX_CONDITIONAL_OUTPUT_COUNT: usize = 64;
+
 /// What a submission has given this node.
 pub(super) enum ReceivedGraph {
-    /// In the encoding of `Graph::encode`, and not yet validated.
-    Whole(Bytes),
+    /// In the encoding of `Graph::encode`, and not yet decoded.
+    Whole(Bytes, GraphReservation),
     /// The result of a delta, whose encoding may have up to `max_bytes`.
     Changed { description: Description, base: Arc<Base>, origins: StepOrigins, max_bytes: usize },
 }
@@ -30,7 +38,25 @@ pub(super) struct PreparedJob {
     pub start_time: Instant,
     /// The trees among the job's stored objects, if this node has verified all of those.
     pub verified_trees: Option<Vec<Hash>>,
+    /// Of the inputs that the job's base lacks. A resumed job has none.
+    pub confirmation: Option<InputConfirmation>,
     pub memory: GraphReservation,
+}
+
+/// What an authorized submission leaves for the first run of its job.
+pub(super) enum Preparation {
+    Complete(Box<PreparedJob>),
+    /// A task plans the job and sends its provisional assignments. It yields `None` if the node stops.
+    Running(BoxFuture<'static, Option<PreparedJob>>),
+}
+
+impl Preparation {
+    pub async fn into_job(self) -> Option<PreparedJob> {
+        match self {
+            Self::Complete(prepared) => Some(*prepared),
+            Self::Running(planning) => planning.await,
+        }
+    }
 }
 
 impl Jobs {
@@ -43,17 +69,29 @@ impl Jobs {
         options: JobOptions,
     ) -> Result<(), JobError> {
         if let Some(entry) = self.control.get_job(job)? {
-            let is_same = match &entry.spec.description {
-                Attachment::Inline(bytes) => *bytes == description,
-                Attachment::Stored(handle) => handle.hash == Kind::Blob.hash_bytes(&description),
-            };
-            return match is_same && entry.spec.tenant == tenant {
+            let is_same = entry.spec.tenant == tenant
+                && self.storage.has_same_graph(&entry, &description).await?;
+            return match is_same {
                 true => self.check_job_options(job, &options),
                 false => Err(JobError::Conflict),
             };
         }
-        let (jobs, received) = (self.clone(), ReceivedGraph::Whole(description));
-        self.run_detached(async move { jobs.start_job(tenant, job, received, options).await }).await
+        let JobMemory { graph: memory, unassigned } = match options.is_evaluation {
+            true => {
+                let size_bytes = self.storage.estimate_description_bytes(&description);
+                let graph = self.storage.reserve_request_memory(tenant, size_bytes)?;
+                JobMemory { graph, unassigned: self.count_assigned_memory(0) }
+            }
+            false => {
+                self.storage.admit_description((tenant, options.priority), &description).await?
+            }
+        };
+        let (jobs, received) = (self.clone(), ReceivedGraph::Whole(description, memory));
+        self.run_detached(async move {
+            let _unassigned = unassigned;
+            jobs.start_job(tenant, job, received, options).await
+        })
+        .await
     }
 
     /// Refuses a submission that has joined an earlier one which does not do what `options` ask.
@@ -88,18 +126,37 @@ impl Jobs {
         received: ReceivedGraph,
         options: JobOptions,
     ) -> Result<(), JobError> {
+        let (mut borrowed, epoch) = (Vec::new(), self.get_closed_epoch(tenant));
+        let result = self.attempt_start((tenant, job), received, options, &mut borrowed).await;
+        if result.is_ok() || borrowed.is_empty() {
+            return result;
+        }
+        let has_raced = self.control.get_retention_status(tenant).epoch > epoch;
+        // The sweep removes what this leaves.
+        let removal = self.retention.remove_unneeded_objects(tenant, borrowed).await;
+        removal.log_error("remove borrowed objects");
+        result.map_err(|error| match error {
+            JobError::UnknownObjects(hashes) if has_raced => JobError::Unavailable(format!(
+                "a removal may have taken shared object {}",
+                hashes[0]
+            )),
+            error => error,
+        })
+    }
+
+    /// Adds the objects that the tenant has got from shares to `borrowed`.
+    async fn attempt_start(
+        &self,
+        (tenant, job): (TenantId, JobId),
+        received: ReceivedGraph,
+        options: JobOptions,
+        borrowed: &mut Vec<NamedObject>,
+    ) -> Result<(), JobError> {
         let start_time = Instant::now();
         tracing::debug!(%job, "received the description");
         let (graph, memory, encoding, derived) = match received {
-            ReceivedGraph::Whole(bytes) => {
-                let (graph, memory) = match options.is_evaluation {
-                    true => {
-                        let size_bytes = self.storage.estimate_description_bytes(&bytes);
-                        let memory = self.storage.reserve_request_memory(tenant, size_bytes)?;
-                        (self.storage.decode_admitted_description(&bytes)?, memory)
-                    }
-                    false => self.storage.decode_description(tenant, &bytes)?,
-                };
+            ReceivedGraph::Whole(bytes, memory) => {
+                let graph = self.storage.decode_admitted_description(&bytes)?;
                 (graph, memory, futures::future::ready(Ok(bytes)).boxed(), None)
             }
             ReceivedGraph::Changed {
@@ -116,12 +173,24 @@ impl Jobs {
             }
         };
         let encoding = encoding.shared();
+        let is_inline =
+            |result: Result<Bytes, _>| result.is_ok_and(|b| b.len() <= MAX_INLINE_BYTES);
+        // Storing a description may exceed the tenant's quota, which no execution may precede.
+        let plans_concurrently = graph.step_count() <= MAX_CONCURRENTLY_PLANNED_STEP_COUNT
+            && encoding.clone().now_or_never().is_some_and(is_inline);
         tracing::debug!(%job, "decoded the description");
         let step_count = graph.labels().len().max(graph.step_count()) as u64;
         self.check_job_quota(tenant, job, step_count).await?;
+        let options = self.apply_monthly_limit(tenant, job, options).await?;
         let _admission = self.admit_job(tenant, step_count)?;
         let guard = RemovalGuard::new(&self.retention, tenant);
-        let options = JobOptions { removal_epoch: guard.epoch, ..options };
+        let has_shared_steps =
+            self.retention.borrow_objects((tenant, job), &graph, borrowed).await?;
+        let mut attached_hashes = Vec::new();
+        if let Some(tree) = options.attachments {
+            attached_hashes = self.retention.confirm_closure(tenant, tree).await?.1;
+        }
+        let options = JobOptions { removal_epoch: guard.epoch, has_shared_steps, ..options };
         let quota = self.control.get_tenant(tenant).and_then(|entry| entry.quotas.storage_bytes);
         let quota = quota.filter(|_| !options.is_evaluation);
         let store_description = || {
@@ -138,42 +207,68 @@ impl Jobs {
             false => Authorization::AllObjects,
         };
         let preparing = async {
-            let (description, base) = match derived {
-                Some((hashes, base)) => (Description { graph: graph.clone(), hashes }, Some(base)),
-                None => (self.storage.hash_description(graph.clone()).await, None),
+            let (hashes, base) = derived.unzip();
+            let hashing = async {
+                match hashes {
+                    Some(hashes) => hashes,
+                    None => self.storage.hash_description(graph.clone()).await.hashes,
+                }
             };
-            tracing::debug!(%job, "hashed the steps");
-            let context = self.coordinator.create_context(tenant, job, &options);
-            self.prepare_job(description, context, base, None, authorization).await
+            let context = RunContext {
+                write_condition: self.select_write_condition(&graph),
+                ..self.coordinator.create_context(tenant, job, &options)
+            };
+            self.prepare_job(graph.clone(), hashing, context, base, None, authorization).await
         };
         let listing = self.run_detached(self.clone().list_checked_inputs(tenant, graph.clone()));
         let (prepared, inputs) = tokio::join!(biased; preparing, listing);
-        let mut unconfirmed_inputs = None;
+        let mut input_confirmation = None;
         let authorizing = async {
-            let ((driver, LocatedInputs { trees, unconfirmed }), mut inputs) = (prepared?, inputs?);
-            unconfirmed_inputs = Some(unconfirmed);
-            if !options.is_evaluation {
-                self.storage.check_queue_memory(&driver.progress, memory.size_bytes)?;
-            }
+            let ((planning, LocatedInputs { trees, confirmation }), mut inputs) =
+                (prepared?, inputs?);
+            inputs.append(&mut attached_hashes);
             inputs.extend(self.retention.list_checked_entries(tenant, &trees).await?);
             let verified_trees = (authorization == Authorization::AllObjects).then_some(trees);
-            Ok::<_, JobError>((PreparedJob { driver, start_time, verified_trees, memory }, inputs))
+            input_confirmation.clone_from(&confirmation);
+            let planning = planning.map(move |driver| PreparedJob {
+                driver,
+                start_time,
+                verified_trees,
+                confirmation,
+                memory,
+            });
+            if plans_concurrently {
+                let assigning = planning.map(|mut prepared| {
+                    prepared.driver.send_assignments(true);
+                    prepared
+                });
+                let result = self.tasks.spawn_with_result(assigning);
+                return Ok((Preparation::Running(result.boxed()), inputs));
+            }
+            let prepared = planning.await;
+            if !options.is_evaluation {
+                let progress = &prepared.driver.progress;
+                self.storage.check_queue_memory(progress, prepared.memory.size_bytes)?;
+            }
+            Ok::<_, JobError>((Preparation::Complete(prepared.into()), inputs))
         };
         let mut authorized = authorizing.await;
         // Every worker waits for the partitions, so they precede the confirmation, which contacts
         // every node.
-        if let (Ok((prepared, _)), Some(_)) = (&mut authorized, &storing) {
+        if let (Ok((Preparation::Complete(prepared), _)), Some(_)) = (&mut authorized, &storing) {
             prepared.driver.start_provisional_owners().await;
         }
-        let confirming =
-            unconfirmed_inputs.and_then(|inputs| self.storage.confirm_job_inputs(tenant, inputs));
+        let confirmation = input_confirmation.filter(|_| authorized.is_ok());
+        self.tasks.spawn(OptionFuture::from(confirmation.clone()).map(drop));
         let attachment = match storing {
             Some(storing) => match &mut authorized {
-                Ok((prepared, _)) => prepared.driver.assign_during(storing).await,
-                Err(_) => storing.await,
+                Ok((Preparation::Complete(prepared), _)) => {
+                    prepared.driver.assign_during(storing).await
+                }
+                _ => storing.await,
             },
             None => {
-                let (prepared, _) = authorized.as_mut().map_err(|error| error.clone())?;
+                let (preparation, _) = authorized.as_mut().map_err(|error| error.clone())?;
                 let (limit_bytes, bytes) = (quota.unwrap_or_default(), encoding.clone().await?);
                 let storing = async { store_description().await };
                 let attachment = match bytes.len() {
@@ -186,16 +281,16 @@ impl Jobs {
                             .await?
                     }
                 };
-                attachment.inspect(|_| prepared.driver.send_assignments(true))
+                if let (Ok(_), Preparation::Complete(prepared)) = (&attachment, preparation) {
+                    prepared.driver.send_assignments(true);
+                }
+                attachment
             }
         };
         tracing::debug!(%job, "stored the description");
         let description = encoding.await?;
         let starting = async {
-            let (mut prepared, inputs) = authorized?;
-            if let Some(confirming) = confirming {
-                prepared.driver.assign_during(confirming).await?;
-            }
+            let (preparation, inputs) = authorized?;
             let settings =
                 JobSettings { options: options.clone(), step_count: graph.labels().len() as u64 };
             let spec = JobSpec {
@@ -204,7 +299,7 @@ impl Jobs {
                 options: settings.encode(step_count).into(),
                 submitted_at_ms: self.read_clock_ms(),
             };
-            self.commit_start((job, options.parent), spec, prepared, guard, inputs, &description)
+            self.commit_start((job, options.parent), spec, preparation, guard, inputs, &description)
                 .await
         };
         let result = starting.await;
@@ -212,7 +307,18 @@ impl Jobs {
             let hash = self.tasks.run_blocking(move || Kind::Blob.hash_bytes(&description)).await;
             self.retention.discard_description(tenant, hash).await;
         }
-        result.and_then(|()| self.check_job_options(job, &options))
+        result.map_err(|error| convert_start_error(error, &options))?;
+        // The client has skipped the upload of each input that had a record. After a failure, the
+        // job's acceptance repeats the confirmation.
+        OptionFuture::from(confirmation).await;
+        self.check_job_options(job, &options)
+    }
+
+    /// The owners of a partitioned job would keep the condition after their root's failure.
+    fn select_write_condition(&self, graph: &Graph) -> Option<WriteCondition> {
+        let is_small = graph.step_count() < self.options.scale().min_partitioned_step_count
+            && graph.labels().iterate_outputs().nth(MAX_CONDITIONAL_OUTPUT_COUNT).is_none();
+        is_small.then(|| self.read_write_condition())
     }
 
     /// The stored objects that `graph` names. Those that a base or a parent has verified are not
@@ -232,7 +338,8 @@ impl Jobs {
     fn update_removal_epoch(&self, job: JobId, spec: &mut JobSpec, removal_epoch: u64) {
         let mut settings = JobSettings::from_spec(job, spec);
         settings.options.removal_epoch = removal_epoch;
-        let options = settings.encode(spec.decode_options().0.unwrap_or_default()).into();
+        let options =
+            settings.encode(spec.decode_options().queued_step_count.unwrap_or_default()).into();
         let updated_spec = JobSpec { options, ..spec.clone() };
         if let Some((prepared_spec, _)) = self.prepared.lock().get_mut(&job)
             && prepared_spec == spec
@@ -246,7 +353,7 @@ impl Jobs {
         &self,
         (job, parent): (JobId, Option<JobId>),
         spec: JobSpec,
-        prepared: PreparedJob,
+        preparation: Preparation,
         guard: RemovalGuard,
         mut hashes: Vec<Hash>,
         description: &Bytes,
@@ -256,7 +363,7 @@ impl Jobs {
             Attachment::Inline(_) => None,
         };
         hashes.extend(description_hash);
-        self.prepared.lock().insert(job, (spec.clone(), prepared));
+        self.prepared.lock().insert(job, (spec.clone(), preparation));
         let coverage = hashes.is_empty().then_some(Coverage::Empty);
         let command = Command::Start { job, spec, coordinator: self.index, coverage };
         let update_commands = |commands: &mut [Command], removal_epoch| {

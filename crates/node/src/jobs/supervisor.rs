@@ -1,7 +1,8 @@
 //! Coordinates exactly the jobs that the control log assigns to this node.
 
 use super::bases::Bases;
-use super::submission::PreparedJob;
+use super::late_acceptance::LateAcceptance;
+use super::submission::Preparation;
 use super::timeline::History;
 use crate::component::{Component, deref_to_services};
 use crate::coordinator::Coordinator;
@@ -55,9 +56,10 @@ pub struct JobsParts {
     /// `live` has had every job that the log assigned to this node before it became ready.
     has_caught_up: AtomicBool,
     /// Jobs whose `Start` this node has proposed.
-    pub(super) prepared: Mutex<Map<JobId, (JobSpec, PreparedJob)>>,
+    pub(super) prepared: Mutex<Map<JobId, (JobSpec, Preparation)>>,
     pub(super) admitted_step_counts: Mutex<Map<TenantId, u64>>,
     pub(super) bases: Mutex<Bases>,
+    pub(super) late_acceptances: Mutex<Map<JobId, LateAcceptance>>,
     /// The tenants for which this node runs a prefix.
     pub(crate) prefix_tenants: Mutex<Set<TenantId>>,
     /// Of unfinished jobs, for their next coordinators.
@@ -96,6 +98,7 @@ impl Jobs {
             prepared: Mutex::default(),
             admitted_step_counts: Mutex::default(),
             bases: Mutex::default(),
+            late_acceptances: Mutex::default(),
             prefix_tenants: Mutex::default(),
             timeline_copies: Mutex::default(),
         });
@@ -114,7 +117,9 @@ impl Jobs {
             let timeline =
                 if request.includes_timeline { live.build_timeline() } else { Timeline::default() };
             let status = live.status.lock();
-            Some(LiveStatus { waiting_for: status.waiting_for.clone(), timeline, ..*status })
+            let (waiting_for, step_failure) =
+                (status.waiting_for.clone(), status.step_failure.clone());
+            Some(LiveStatus { waiting_for, step_failure, timeline, ..*status })
         });
         self.register(|jobs, _, request| async move { jobs.start_from_base(request).await });
         self.register_timeline_handlers();

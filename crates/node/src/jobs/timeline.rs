@@ -1,5 +1,5 @@
 //! Joins the timelines of a job's runs, and copies them to other nodes so that they outlast the
-//! coordinator. A lost copy only makes a part of the timeline look idle.
+//! coordinator. If every copy is lost, the earlier part is marked as unknown.
 
 use super::Jobs;
 use super::supervisor::LiveJob;
@@ -28,7 +28,7 @@ impl Timeline {
     /// Appends `later`, which starts at `start_us`. The time in between is idle.
     fn append(mut self, later: &Self, start_us: u64) -> Self {
         if self.duration_us == 0 {
-            self.planning_us = later.planning_us;
+            (self.planning_us, self.unknown_us) = (later.planning_us, start_us);
         }
         let start_us = start_us.max(self.duration_us);
         let last = self.samples.last().copied().unwrap_or_default();
@@ -37,6 +37,7 @@ impl Timeline {
             elapsed_us: start_us + sample.elapsed_us,
             executing_us: last.executing_us + sample.executing_us,
             waiting_us: last.waiting_us + sample.waiting_us,
+            queued_us: last.queued_us + sample.queued_us,
             finished_step_count: sample.finished_step_count,
         }));
         self.duration_us = start_us + later.duration_us;
@@ -66,6 +67,7 @@ impl NodeTotals {
         self.execution_count += other.execution_count;
         self.executing_us += other.executing_us;
         self.waiting_us += other.waiting_us;
+        self.queued_us += other.queued_us;
         self.transferred_bytes += other.transferred_bytes;
     }
 }
@@ -171,10 +173,19 @@ mod tests {
             execution_count: 1,
             executing_us: duration_us,
             waiting_us: 0,
+            queued_us: 0,
             transferred_bytes: 0,
         };
         let samples = (1..=100).map(create_sample).collect();
-        Timeline { slot_count: 1, planning_us: 0, duration_us, samples, nodes: vec![totals] }
+        Timeline { slot_count: 1, duration_us, samples, nodes: vec![totals], ..Timeline::default() }
+    }
+
+    #[test]
+    fn only_the_part_without_a_copy_is_unknown() {
+        let restarted = Timeline::default().append(&create_timeline(15_000), 23_000);
+        assert_eq!((restarted.unknown_us, restarted.duration_us), (23_000, 38_000));
+        assert_eq!(restarted.append(&create_timeline(1000), 40_000).unknown_us, 23_000);
+        assert_eq!(create_timeline(20_000).append(&create_timeline(1000), 23_000).unknown_us, 0);
     }
 
     #[test]

@@ -1,11 +1,11 @@
-//! Derives from the open changes and the [`DiskLedger`] which segments are lost or unreachable.
+//! Derives from the open changes and the [`LossRegistry`] which segments are lost or unreachable.
 //!
 //! A segment is lost if, in some view since its last confirmed repair, it may have been held only by
 //! disks that are gone. Its data may have been copied in between, so the verdict errs only toward
 //! reporting a loss.
 
 use super::Maintenance;
-use hashfold_control::{Command, ControlError, DiskLedger, LedgerUpdate};
+use hashfold_control::{Command, ControlError, LossRegistry, LossRegistryUpdate};
 use hashfold_model::{
     ChangeId, ClusterView, HashRange, HashRangeSet, Member, NodeIndex, Position, REPLICA_COUNT, Set,
 };
@@ -15,14 +15,14 @@ use std::sync::Arc;
 
 pub(crate) struct Losses {
     view: Arc<ClusterView>,
-    ledger: DiskLedger,
+    registry: LossRegistry,
     /// The disks that were replaced, removed or rolled back, and whose repair is not confirmed.
     pub lost_disk_count: u64,
     /// The lost segments whose repair is not confirmed yet. Sorted, like the next.
     pub(super) new_lost_segments: Vec<HashRange>,
     /// The segments of which every holder is lost or down.
     unreachable_segments: Vec<HashRange>,
-    /// The ledger's lost segments.
+    /// The registry's lost segments.
     lost_ranges: HashRangeSet,
     unacknowledged_count: u64,
 }
@@ -101,17 +101,18 @@ fn contains_position(segments: &[HashRange], position: Position) -> bool {
 }
 
 impl Losses {
-    fn new(view: Arc<ClusterView>, ledger: DiskLedger) -> Self {
+    fn new(view: Arc<ClusterView>, registry: LossRegistry) -> Self {
         let new_lost_segments = find_segments(&view, false);
-        let unacknowledged = ledger.get_unacknowledged_segments().iter().chain(&new_lost_segments);
+        let unacknowledged =
+            registry.get_unacknowledged_segments().iter().chain(&new_lost_segments);
         Self {
-            lost_ranges: ledger.lost_segments.iter().copied().collect(),
+            lost_ranges: registry.lost_segments.iter().copied().collect(),
             lost_disk_count: view.stability().iterate_lost_nodes().count() as u64,
             unacknowledged_count: Set::from_iter(unacknowledged).len() as u64,
             new_lost_segments,
             unreachable_segments: find_segments(&view, true),
             view,
-            ledger,
+            registry,
         }
     }
 
@@ -125,7 +126,7 @@ impl Losses {
 
     /// Whether any segment has ever been lost, or is out of reach now.
     pub fn has_any(&self) -> bool {
-        !self.ledger.lost_segments.is_empty() || !self.unreachable_segments.is_empty()
+        !self.registry.lost_segments.is_empty() || !self.unreachable_segments.is_empty()
     }
 
     /// Whether a record at `position` may be on a node that is down, or may still be restored by
@@ -134,7 +135,7 @@ impl Losses {
         contains_position(&self.unreachable_segments, position)
     }
 
-    /// Whether all holders of `position` are lost, and the ledger does not list that yet.
+    /// Whether all holders of `position` are lost, and the registry does not list that yet.
     pub fn is_newly_lost(&self, position: Position) -> bool {
         contains_position(&self.new_lost_segments, position)
     }
@@ -158,27 +159,27 @@ impl Losses {
     /// The members had lost the disks of every lost segment by this entry of the control log.
     pub fn get_loss_log_index(&self) -> u64 {
         match self.new_lost_segments.is_empty() {
-            true => self.ledger.view_version,
+            true => self.registry.view_version,
             false => self.view.version(),
         }
     }
 }
 
 impl Maintenance {
-    /// `None` while the node has no view, or cannot read the ledger.
+    /// `None` while the node has no view, or cannot read the registry.
     pub(crate) fn find_losses(&self) -> Option<Arc<Losses>> {
         self.control.is_stability_initialized().then(|| self.find_losses_in(self.get_view()))?
     }
 
-    /// The ledger is at least as new as `view`, so each loss is in one of them.
+    /// The registry is at least as new as `view`, so each loss is in one of them.
     pub(super) fn find_losses_in(&self, view: Arc<ClusterView>) -> Option<Arc<Losses>> {
-        let ledger = self.control.get_disk_ledger().ok()?;
-        if view.members().is_empty() || view.version() < ledger.view_version {
+        let registry = self.control.get_loss_registry().ok()?;
+        if view.members().is_empty() || view.version() < registry.view_version {
             return None;
         }
         let mut cache = self.losses.0.lock();
-        cache.take_if(|known| !Arc::ptr_eq(&known.view, &view) || known.ledger != ledger);
-        Some(cache.get_or_insert_with(|| Arc::new(Losses::new(view, ledger))).clone())
+        cache.take_if(|known| !Arc::ptr_eq(&known.view, &view) || known.registry != registry);
+        Some(cache.get_or_insert_with(|| Arc::new(Losses::new(view, registry))).clone())
     }
 
     /// Resets `lost_segment_count`, for the losses whose repair is complete. It also gives up the
@@ -191,9 +192,9 @@ impl Maintenance {
             return Err(ControlError::Unavailable);
         }
         self.acknowledge_missing_objects().await;
-        let segment_count = losses.ledger.lost_segments.len() as u64;
-        let update = LedgerUpdate::Acknowledged { segment_count };
-        self.control.propose(Command::UpdateDiskLedger(update)).await.map(drop)
+        let segment_count = losses.registry.lost_segments.len() as u64;
+        let update = LossRegistryUpdate::Acknowledged { segment_count };
+        self.control.propose(Command::UpdateLossRegistry(update)).await.map(drop)
     }
 }
 

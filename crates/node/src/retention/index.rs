@@ -4,6 +4,7 @@
 //! new root joins the sets of the pins that its objects have, and writes a new pin only to the rest.
 //! A root keeps its objects from its own log entry on, so no job waits for the index.
 
+use super::bases::derive_exception_pin;
 use super::roots::{InputScope, MAX_GROUP_OBJECT_COUNT, MAX_GROUP_ROOT_COUNT, ReachedObjects};
 use super::uploads::is_tree;
 use super::{Retention, create_unavailable_error};
@@ -19,8 +20,9 @@ use std::sync::Arc;
 const TREES_PER_MIGRATED_ROOT: usize = 4096;
 /// The pin of every stored report. Its roots are the jobs that have one.
 pub(super) const REPORT_PIN: u64 = u64::MAX;
-/// No object has this pin, and every removal reads its roots. One of their objects had no record
-/// or was a lost tree when they were indexed. It can return from a pack, or with a node that was down.
+/// No object has this pin, and every removal reads its roots. One of their objects had no record, or
+/// was a lost tree, description or report, when they were indexed. It can return from a pack, with a
+/// node that was down, or with a rerun.
 pub(super) const PARTIAL_PIN: u64 = u64::MAX - 1;
 
 /// Keeps one node from indexing a root twice. Several nodes may, which only adds pins.
@@ -31,6 +33,8 @@ struct RootContents {
     root: Root,
     hashes: Vec<Hash>,
     job: Option<(JobId, JobOptions)>,
+    /// Whether `hashes` lacks what the job's lost description or report names.
+    has_lost_attachment: bool,
 }
 
 /// The pin whose roots include the free jobs that were derived from `job`. No object has it.
@@ -105,18 +109,23 @@ impl Retention {
         root: Root,
     ) -> Result<Option<RootContents>, JobError> {
         let Some(entry) = self.read_retained_job(tenant, root)? else {
-            let hashes = self.read_retained_trees(tenant, root)?.trees;
-            return Ok(Some(RootContents { root, hashes, job: None }));
+            let mut hashes = self.read_retained_trees(tenant, root)?.trees;
+            hashes.extend(self.read_retained_ref(tenant, root)?.map(|(hash, _)| hash));
+            return Ok(Some(RootContents { root, hashes, job: None, has_lost_attachment: false }));
         };
         if entry.end.is_none() {
             return Ok(None);
         }
-        let objects = self.list_job_objects(&entry, InputScope::All).await?;
+        let mut has_lost_attachment = false;
+        let objects = self
+            .list_surviving_job_objects(&entry, InputScope::All, &mut has_lost_attachment)
+            .await?;
         let job = Some((entry.id, JobSettings::from_entry(&entry).options));
         Ok(Some(RootContents {
             root,
             hashes: objects.into_iter().map(|(hash, _)| hash).collect(),
             job,
+            has_lost_attachment,
         }))
     }
 
@@ -133,10 +142,11 @@ impl Retention {
         // A tree that stays unclassified only keeps its rebuilt entries beyond its release.
         let classifying = self.classify_trees(tenant, trees.map(|tree| tree.hash).collect());
         classifying.await.log_error("classify the trees of jobs");
-        let pins = self.pin_objects(tenant, &hashes, reached, objects).await?;
-        let mut pins: BTreeMap<u64, RootSet> =
-            pins.into_iter().map(|pin| (pin, roots.clone())).collect();
+        let mut pins = self.pin_objects(tenant, &roots, &hashes, reached, objects).await?;
         pins.extend(self.pin_reports(tenant, &roots).await?);
+        if group.iter().any(|contents| contents.has_lost_attachment) {
+            pins.insert(PARTIAL_PIN, roots.clone());
+        }
         let (mut expiries, mut evaluations) = (Vec::new(), Vec::new());
         let mut parentless_evaluations = Vec::new();
         for RootContents { root, job, .. } in group {
@@ -200,15 +210,17 @@ impl Retention {
         results.map(|result| result.map_err(create_unavailable_error)).collect()
     }
 
-    /// Returns pins of which everything that `hashes` reach has one, or else also [`PARTIAL_PIN`].
+    /// Returns pins of which everything that `hashes` reach has one, or else also [`PARTIAL_PIN`],
+    /// and those that record the base of `roots`. Each comes with the roots that join it.
     /// `reached` is their closure, and `objects` has the records that it has read.
     async fn pin_objects(
         &self,
         tenant: TenantId,
+        roots: &RootSet,
         hashes: &[Hash],
         mut reached: ReachedObjects,
         mut objects: Vec<GrantedObject>,
-    ) -> Result<Vec<u64>, JobError> {
+    ) -> Result<BTreeMap<u64, RootSet>, JobError> {
         let reached_count = reached.hashes.len();
         let read_hashes: Set<Hash> =
             objects.iter().map(|object| object.hash).chain(hashes.iter().copied()).collect();
@@ -222,11 +234,20 @@ impl Retention {
                 is_committed.insert(*pin, !self.control.read_pin_roots(tenant, *pin)?.is_empty());
             }
         }
-        let object_count = objects.len();
-        objects.retain(|object| !object.get_grant().pins.iter().any(|pin| is_committed[pin]));
-        tracing::debug!(tenant = tenant.0, object_count, new_pin_count = objects.len(), "pinning");
         is_committed.retain(|_, is_committed| *is_committed);
-        let mut pins: Vec<u64> = is_committed.into_keys().collect();
+        let mut pins = Vec::from_iter(is_committed.keys().copied());
+        // A job without a base only makes searches longer.
+        let base = self.select_base(tenant, roots, &objects, &pins).await;
+        let base = base.log_error("select the base of a job").flatten();
+        let is_exception =
+            |pin: &u64| base.as_ref().is_none_or(|base| base.exception_pins.contains(pin));
+        let mut exception_pins = Vec::from_iter(pins.iter().copied().filter(is_exception));
+
+        let object_count = objects.len();
+        objects.retain(|object| {
+            !object.get_grant().pins.iter().any(|pin| is_committed.contains_key(pin))
+        });
+        tracing::debug!(tenant = tenant.0, object_count, new_pin_count = objects.len(), "pinning");
         let is_partial = object_count < reached_count || !reached.unread_hashes.is_empty();
         pins.extend(is_partial.then_some(PARTIAL_PIN));
         if !objects.is_empty() {
@@ -237,7 +258,10 @@ impl Retention {
                 .await
                 .map_err(create_unavailable_error)?;
             pins.push(pin);
+            exception_pins.push(pin);
         }
-        Ok(pins)
+        pins.extend(exception_pins.into_iter().map(derive_exception_pin));
+        let base_pins = base.into_iter().flat_map(|base| base.list_pins(roots));
+        Ok(pins.into_iter().map(|pin| (pin, roots.clone())).chain(base_pins).collect())
     }
 }

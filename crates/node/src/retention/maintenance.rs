@@ -82,14 +82,16 @@ impl Retention {
             if !self.control.is_ready() {
                 continue;
             }
-            let view = self.get_view();
+            self.storage.evict_unshared_jobs();
+            let (view, shares) = (self.get_view(), self.control.get_shares());
             for status in self.control.list_retention_statuses() {
                 let tenant = status.tenant;
                 let is_responsible = || select_maintainer(&view, tenant) == Some(self.index);
                 let has_work = status.needs_migration
                     || status.retention.open_removal.is_some()
                     || !status.list_unindexed_roots().is_empty();
-                let has_due_jobs = !self.list_due_deadlines(&status).is_empty();
+                let has_due_jobs = !self.list_due_deadlines(&status).is_empty()
+                    || self.storage.find_expired_share(&shares, tenant).is_some();
                 if !has_work && !has_due_jobs
                     || !is_responsible()
                     || busy_tenants.lock().contains(&tenant)
@@ -124,6 +126,9 @@ impl Retention {
     async fn maintain_tenant(&self, status: RetentionStatus) -> Result<(), JobError> {
         let tenant = status.tenant;
         self.wait_for_removal(tenant, status.epoch).await?;
+        if self.storage.find_expired_share(&self.control.get_shares(), tenant).is_some() {
+            self.storage.read_current_shares(tenant).await?;
+        }
         let mut result = self.migrate_trees(tenant).await.and(self.index_roots(tenant).await);
         // A deadline that is due gets no further jobs.
         let due_deadlines = self.list_due_deadlines(&status);

@@ -1,24 +1,30 @@
 //! Decides how long objects are kept. `docs/retention.md` describes the protocol.
 //!
-//! A *root* is a job or the trees of an upload request, and is an entry of the control log. A
-//! *removal* gives tombstones to objects that no root needs, in one entry. *Pins* are an index from
+//! A *root* is a job, a version of a ref or the trees of an upload request, and is an entry of the
+//! control log. A *removal* gives tombstones to objects that no root needs, in one entry. *Pins* are an index from
 //! objects to roots, which is built in the background, so that a removal reads few roots.
 //! `tests/retention_model.rs` checks the protocol.
 
 mod abandoned;
+mod bases;
+mod borrowing;
 mod classification;
 mod decision;
 mod evaluations;
 mod guard;
 mod index;
 mod maintenance;
+mod refs;
 mod removal;
 mod roots;
 mod search;
+mod shares;
 mod sweep;
 mod uploads;
 
 pub(crate) use guard::RemovalGuard;
+pub use refs::RefUpdate;
+pub(crate) use roots::NamedObject;
 pub use uploads::Uploader;
 
 use crate::component::{Component, deref_to_services};
@@ -30,6 +36,7 @@ use crate::types::JobError;
 use crate::worker::Worker;
 use hashfold_model::{Hash, JobId};
 use index::IndexLocks;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DeletionStatus {
@@ -43,6 +50,8 @@ pub enum DeletionStatus {
     EntryOf(Hash),
     /// The object was uploaded after a removal that followed the start of this deletion.
     UploadedLater,
+    /// The version of a ref whose root has this ordinal names the object.
+    NamedByRef(u64),
 }
 
 /// Accepts uploads, and deletes, releases and expires objects.
@@ -55,6 +64,7 @@ pub struct RetentionParts {
     fault_log: FaultLog,
     worker: Worker,
     index_locks: IndexLocks,
+    examined_root_count: AtomicU64,
 }
 
 deref_to_services!(RetentionParts);
@@ -74,10 +84,16 @@ impl Retention {
             fault_log: fault_log.clone(),
             worker: worker.clone(),
             index_locks: IndexLocks::default(),
+            examined_root_count: AtomicU64::new(0),
         });
         retention.register_listing_handler();
         retention.start_retention_tasks();
         retention
+    }
+
+    /// The number of retained jobs whose objects the removals on this node have listed.
+    pub fn get_examined_root_count(&self) -> u64 {
+        self.examined_root_count.load(Relaxed)
     }
 }
 

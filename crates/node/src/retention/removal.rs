@@ -23,7 +23,7 @@ const DISCARD_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl Retention {
     /// Runs `work` in a task of its own, so that a client that disconnects leaves no removal open.
-    async fn run_detached<T: Send + 'static>(
+    pub(super) async fn run_detached<T: Send + 'static>(
         &self,
         work: impl Future<Output = Result<T, JobError>> + Send + 'static,
     ) -> Result<T, JobError> {
@@ -110,6 +110,10 @@ impl Retention {
         tenant: TenantId,
         jobs: &[JobId],
     ) -> Result<u64, JobError> {
+        let jobs = &self.defer_shared_jobs(tenant, jobs).await?;
+        if jobs.is_empty() {
+            return Ok(0);
+        }
         // An unindexed root only makes the search longer.
         self.index_roots(tenant).await.log_error("index the roots");
         let (mut removed_bytes, mut result) = (0, Ok(()));
@@ -206,7 +210,7 @@ impl Retention {
     }
 
     /// What `objects` reach, trees first and without uploads, and what the results among them reach.
-    async fn list_release_candidates(
+    pub(super) async fn list_release_candidates(
         &self,
         tenant: TenantId,
         objects: Vec<NamedObject>,
@@ -341,7 +345,11 @@ impl Retention {
                 Err(error) if is_stale_epoch(&error) => continue,
                 result => result?,
             };
-            let verdict = match search.judge_candidates(candidates).await {
+            let judging = async {
+                self.check_unshared(tenant, &jobs)?;
+                search.judge_candidates(candidates).await
+            };
+            let verdict = match judging.await {
                 Ok(verdict) => verdict,
                 Err(error) => return self.abort_removal(tenant, id).await.and(Err(error)),
             };

@@ -3,7 +3,7 @@
 use super::{DeletionStatus, Retention, create_unavailable_error};
 use crate::logging::LogError;
 use crate::storage::ObjectStatus;
-use crate::types::{Answer, JobError, list_needed_objects, list_outputs};
+use crate::types::{Answer, JobError, JobSettings, list_needed_objects, list_outputs};
 use hashfold_control::{Attachment, JobEntry, Lookup, Root, TreeRoot};
 use hashfold_model::{GraphBuilder, Handle, Hash, Kind, Map, Outcome, Set, TenantId};
 use hashfold_replication::{Effort, GrantedObject};
@@ -15,7 +15,7 @@ pub(super) const MAX_GROUP_ROOT_COUNT: usize = 256;
 pub(super) const MAX_GROUP_OBJECT_COUNT: usize = 4096;
 
 /// An object, and what a deletion reports if it is kept for this reason.
-pub(super) type NamedObject = (Hash, DeletionStatus);
+pub(crate) type NamedObject = (Hash, DeletionStatus);
 
 /// The closure of the objects that were added so far.
 pub(super) struct ReachedObjects {
@@ -173,12 +173,22 @@ pub(super) enum InputScope {
 }
 
 impl Retention {
-    /// The job's description, inputs and results.
-    /// No step can be executed again from a description that is lost, so that needs no inputs.
+    /// The job's description, attachments, inputs and results.
     pub(super) async fn list_job_objects(
         &self,
         entry: &JobEntry,
         scope: InputScope,
+    ) -> Result<Vec<NamedObject>, JobError> {
+        self.list_surviving_job_objects(entry, scope, &mut false).await
+    }
+
+    /// Sets `has_lost_attachment` if the job names fewer objects than it once did.
+    /// No step can be executed again from a description that is lost, so that needs no inputs.
+    pub(super) async fn list_surviving_job_objects(
+        &self,
+        entry: &JobEntry,
+        scope: InputScope,
+        has_lost_attachment: &mut bool,
     ) -> Result<Vec<NamedObject>, JobError> {
         let graph = match self.storage.load_any_job_graph(entry).await {
             // Its packs have the description, so a later attempt may restore it.
@@ -189,12 +199,14 @@ impl Retention {
                 return Err(error);
             }
             Err(_) if self.storage.is_attachment_lost(entry.id, &entry.spec.description).await => {
+                *has_lost_attachment = true;
                 Arc::new(GraphBuilder::default().finish().0)
             }
             result => result?,
         };
         let answers = match (self.storage.load_stored_report(entry).await, &entry.end) {
             (Err(_), Some(end)) if self.storage.is_attachment_lost(entry.id, &end.report).await => {
+                *has_lost_attachment = true;
                 Vec::new()
             }
             (result, _) => result?.outputs,
@@ -222,8 +234,11 @@ impl Retention {
             mark_ancestors(&graph, &mut is_needed);
             list_needed_objects(&graph, &is_needed)
         });
-        let used_hashes =
-            inputs.into_iter().map(|(_, hash)| hash).chain(find_description_hash(entry));
+        let used_hashes = inputs
+            .into_iter()
+            .map(|(_, hash)| hash)
+            .chain(find_description_hash(entry))
+            .chain(JobSettings::from_entry(entry).options.attachments);
         Ok(results
             .chain(used_hashes.map(|hash| (hash, DeletionStatus::UsedByJob(entry.id))))
             .collect())
@@ -278,7 +293,7 @@ impl Retention {
         Ok(objects)
     }
 
-    /// The root's job, unless it is a tree root or is released.
+    /// The root's job, unless the root is no job or is released.
     pub(super) fn read_retained_job(
         &self,
         tenant: TenantId,
@@ -289,7 +304,7 @@ impl Retention {
         Ok((!self.control.is_job_released(tenant, entry.id)?).then_some(entry))
     }
 
-    /// The root without the trees that were removed since their upload. That of a job has none.
+    /// The root without the trees that were removed since their upload. That of a job or ref has none.
     pub(super) fn read_retained_trees(
         &self,
         tenant: TenantId,

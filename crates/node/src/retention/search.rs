@@ -1,11 +1,12 @@
 //! Finds which candidates of a removal some root still needs.
 //!
 //! It reads the roots that are not indexed yet, and those of the candidates' pins, newest first,
-//! until each candidate is known to be needed. A later call reads only the roots that are new or
-//! unfinished.
+//! until each candidate is known to be needed. It skips the jobs that their [bases](super::bases)
+//! cover. A later call reads only the roots that are new, unfinished or no longer covered.
 
+use super::bases::derive_exception_pin;
 use super::decision::{Candidate, Decision, GrantSummary, Purpose, decide_removal};
-use super::index::PARTIAL_PIN;
+use super::index::{PARTIAL_PIN, REPORT_PIN};
 use super::roots::{
     InputScope, MAX_GROUP_OBJECT_COUNT, MAX_GROUP_ROOT_COUNT, NamedObject, ReachedObjects,
 };
@@ -17,6 +18,10 @@ use hashfold_control::{JobEntry, Root, RootSet, TreeRoot};
 use hashfold_model::{Hash, JobId, Kind, Map, Set, TenantId};
 use hashfold_replication::{GrantState, GrantedObject, UNKNOWN_PIN};
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
+
+/// Checking the bases of this many jobs costs about as much as reading one job.
+const BASE_CHECKS_PER_ROOT: usize = 1024;
 
 #[derive(Default)]
 pub(super) struct Verdict {
@@ -25,6 +30,13 @@ pub(super) struct Verdict {
     pub removable_bytes: u64,
     /// The candidates whose grants have an epoch that this node's log had not reached.
     pub future_epochs: Vec<(Hash, u64)>,
+}
+
+/// The roots whose bases one judgement has checked, and those of them that are covered.
+#[derive(Default)]
+struct Coverage {
+    checked_roots: RootSet,
+    covered_roots: RootSet,
 }
 
 pub(super) struct RootSearch<'a> {
@@ -42,6 +54,8 @@ pub(super) struct RootSearch<'a> {
     needed: ReachedObjects,
     /// Each root that was read, whether it was an unfinished job then, and what went wrong.
     examined_roots: Map<(Root, bool), Option<JobError>>,
+    /// Whether one of those is a job that has lost its description or its report.
+    has_lost_attachment: bool,
 }
 
 impl<'a> RootSearch<'a> {
@@ -59,6 +73,7 @@ impl<'a> RootSearch<'a> {
             given_up_trees,
             needed,
             examined_roots,
+            has_lost_attachment: false,
         }
     }
 
@@ -123,23 +138,36 @@ impl<'a> RootSearch<'a> {
         for object in retention.list_provisional_charges(tenant)? {
             self.needed.insert_object(object);
         }
-        let mut doubts = Vec::new();
+        let (mut failures, mut skipped_roots) = (Vec::new(), Vec::new());
+        let mut coverage = Coverage::default();
         for (pin, hashes) in pinned_hashes {
             let roots = match pin {
                 UNKNOWN_PIN => status.list_roots(),
                 _ => retention.control.read_pin_roots(tenant, pin)?,
             };
-            doubts.extend(self.examine_roots(&roots, hashes).await?);
+            let uncovered_roots =
+                self.list_uncovered_roots(pin, &roots, &hashes, &mut coverage).await?;
+            failures.extend(self.examine_roots(&uncovered_roots, hashes.clone()).await?);
+            skipped_roots.push((roots.subtract_roots(&uncovered_roots), hashes));
         }
         let hashes = Vec::from_iter(objects.iter().map(|(hash, _)| *hash));
         let mut unpinned_roots = status.list_unindexed_roots();
         unpinned_roots.add_roots(&retention.control.read_pin_roots(tenant, PARTIAL_PIN)?);
-        doubts.extend(self.examine_roots(&unpinned_roots, hashes.clone()).await?);
+        failures.extend(self.examine_roots(&unpinned_roots, hashes.clone()).await?);
+        // A base covers other jobs only while it reaches everything that it once did.
+        if self.has_lost_attachment
+            || !self.needed.unread_hashes.is_empty()
+            || self.examined_roots.values().any(Option::is_some)
+        {
+            for (roots, hashes) in skipped_roots {
+                failures.extend(self.examine_roots(&roots, hashes).await?);
+            }
+        }
         self.restore_needed_objects(&hashes).await?;
         if let Purpose::Sweep { .. } = self.purpose {
             self.check_absent_objects()?;
         }
-        for (error, hashes) in doubts {
+        for (error, hashes) in failures {
             if hashes.iter().any(|hash| !self.needed.reasons.contains_key(hash)) {
                 return Err(error);
             }
@@ -202,6 +230,40 @@ impl<'a> RootSearch<'a> {
         Ok(())
     }
 
+    /// Returns the `roots` of `pin` that may need one of `hashes` although no earlier retained job does.
+    async fn list_uncovered_roots(
+        &mut self,
+        pin: u64,
+        roots: &RootSet,
+        hashes: &[Hash],
+        coverage: &mut Coverage,
+    ) -> Result<RootSet, JobError> {
+        let (retention, tenant, no_jobs) = (self.retention, self.tenant, Set::default());
+        let released_jobs = match (self.purpose, pin) {
+            // A deletion can take an input from a base that a later job needs.
+            (Purpose::Deletion { .. }, _) | (_, UNKNOWN_PIN | REPORT_PIN) => {
+                return Ok(roots.clone());
+            }
+            (Purpose::Release { jobs, .. }, _) => jobs,
+            (Purpose::Sweep { .. }, _) => &no_jobs,
+        };
+        // In a long history, the newest roots usually need all of `hashes`, which spares the checks.
+        let unchecked_roots = roots.subtract_roots(&coverage.checked_roots);
+        let newest_count = unchecked_roots.count_roots() / BASE_CHECKS_PER_ROOT;
+        self.examine_roots(&roots.iter().rev().take(newest_count).collect(), hashes.to_vec())
+            .await?;
+        if hashes.iter().all(|hash| self.needed.reasons.contains_key(hash)) {
+            return Ok(RootSet::default());
+        }
+        let list_roots = || retention.list_covered_roots(tenant, &unchecked_roots, released_jobs);
+        coverage
+            .covered_roots
+            .add_roots(&retention.run_in_place(unchecked_roots.count_roots(), list_roots)?);
+        coverage.checked_roots.add_roots(&unchecked_roots);
+        let exceptions = retention.control.read_pin_roots(tenant, derive_exception_pin(pin))?;
+        Ok(roots.subtract_roots(&coverage.covered_roots.subtract_roots(&exceptions)))
+    }
+
     /// Reads `roots` until all `hashes` are needed. Returns the rest if a root was unreadable.
     async fn examine_roots(
         &mut self,
@@ -220,6 +282,7 @@ impl<'a> RootSearch<'a> {
                 let key = (root, job.as_ref().is_some_and(|entry| entry.end.is_none()));
                 if !self.examined_roots.contains_key(&key) {
                     objects.extend(self.retention.find_root_report(self.tenant, root)?);
+                    objects.extend(self.retention.read_retained_ref(self.tenant, root)?);
                     let listing = match (&job, self.purpose) {
                         (Some(entry), Purpose::Release { jobs, .. })
                             if jobs.contains(&entry.id) =>
@@ -248,11 +311,16 @@ impl<'a> RootSearch<'a> {
         }
     }
 
-    async fn list_kept_objects(&self, entry: &JobEntry) -> Result<Vec<NamedObject>, JobError> {
-        // Only a deletion takes the inputs of steps that a retained job has not returned.
+    async fn list_kept_objects(&mut self, entry: &JobEntry) -> Result<Vec<NamedObject>, JobError> {
+        // Only a deletion takes the inputs of steps that a retained job has not returned, unless it is shared.
         let is_deletion = matches!(self.purpose, Purpose::Deletion { .. });
-        let scope = if is_deletion { InputScope::Needed } else { InputScope::All };
-        let mut objects = self.retention.list_job_objects(entry, scope).await?;
+        let is_shared = self.retention.control.get_shares().is_shared(self.tenant, entry.id);
+        let scope = if is_deletion && !is_shared { InputScope::Needed } else { InputScope::All };
+        self.retention.examined_root_count.fetch_add(1, Relaxed);
+        let mut objects = self
+            .retention
+            .list_surviving_job_objects(entry, scope, &mut self.has_lost_attachment)
+            .await?;
         if let (Purpose::Sweep { .. }, None) = (self.purpose, &entry.end) {
             let outputs = self.retention.list_known_outputs(entry).await?;
             let outputs = self.retention.read_granted_objects(self.tenant, &outputs).await?;

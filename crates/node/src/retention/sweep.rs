@@ -37,7 +37,7 @@ fn add_candidate<T>(candidates: &mut Candidates<T>, tenant: TenantId, hash: Hash
     }
 }
 
-/// Remembers for one sweep which pins have a retained job or an uploaded tree.
+/// Remembers for one sweep which pins have a retained job or ref, or an uploaded tree.
 struct PinCache<'a> {
     retention: &'a Retention,
     pins: Map<(TenantId, u64), bool>,
@@ -47,6 +47,7 @@ impl PinCache<'_> {
     fn is_retained(&self, tenant: TenantId, root: Root) -> Result<bool, JobError> {
         let TreeRoot { is_input, trees, .. } = self.retention.read_retained_trees(tenant, root)?;
         Ok(!is_input && !trees.is_empty()
+            || self.retention.read_retained_ref(tenant, root)?.is_some()
             || self.retention.read_retained_job(tenant, root)?.is_some())
     }
 

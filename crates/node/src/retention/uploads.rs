@@ -14,6 +14,7 @@ use hashfold_model::{
     TreeEntry,
 };
 use hashfold_replication::{ExpectedBlob, Grant, GrantState, GrantedObject, StoreError};
+use tokio::time::Instant;
 
 /// Who sends objects, and for how long.
 #[derive(Clone, Copy, Debug)]
@@ -70,8 +71,9 @@ impl Retention {
         let (trees, blobs): (Vec<_>, Vec<_>) =
             objects.into_iter().partition(|(object, _)| object.handle().kind == Kind::Tree);
         if !blobs.is_empty() {
+            let started_at = Instant::now();
             let handles: Vec<Handle> = blobs.iter().map(|(blob, _)| blob.handle()).collect();
-            let guard = self.create_upload_guard(uploader, handles.iter().map(|h| h.hash)).await?;
+            let guard = self.create_blob_guard(uploader, handles.iter().map(|h| h.hash)).await?;
             let modules = blobs.iter().filter(|(blob, _)| blob.bytes().starts_with(MODULE_HEADER));
             let modules: Vec<_> =
                 modules.map(|(blob, position)| (blob.handle(), *position)).collect();
@@ -81,7 +83,7 @@ impl Retention {
             for (module, position) in modules {
                 self.worker.start_precompilation(tenant, module, position);
             }
-            self.confirm_upload(uploader, guard, &handles).await?;
+            self.confirm_upload(uploader, guard, &handles, started_at).await?;
         }
         if trees.is_empty() { Ok(()) } else { self.upload_trees(uploader, trees).await }
     }
@@ -95,8 +97,8 @@ impl Retention {
         body: impl Stream<Item = std::io::Result<Bytes>> + Send,
     ) -> Result<Handle, StoreError> {
         let uploader @ Uploader { tenant, .. } = uploader.into();
-        let expected = expected.into();
-        let guard = self.create_upload_guard(uploader, expected.hash).await?;
+        let (expected, started_at) = (expected.into(), Instant::now());
+        let guard = self.create_blob_guard(uploader, expected.hash).await?;
         // Without a hash no tombstone can be read yet, so any after `client_epoch` must revoke it.
         let unchecked_epoch = uploader.client_epoch.filter(|_| expected.hash.is_none());
         let grant = uploader.create_grant(guard.epoch.min(unchecked_epoch.unwrap_or(u64::MAX)));
@@ -109,7 +111,7 @@ impl Retention {
         if header == MODULE_HEADER {
             self.worker.start_precompilation(tenant, handle, position);
         }
-        self.confirm_upload(uploader, guard, &[handle]).await.map(|()| handle)
+        self.confirm_upload(uploader, guard, &[handle], started_at).await.map(|()| handle)
     }
 
     /// Like [`Self::upload_stream`], for a blob whose bytes the cluster has at `location`.
@@ -118,13 +120,13 @@ impl Retention {
         uploader: Uploader,
         location: Location,
     ) -> Result<Handle, StoreError> {
-        let handle = location.handle;
+        let (handle, started_at) = (location.handle, Instant::now());
         let guard = self.create_upload_guard(uploader, [handle.hash]).await?;
         let grant = uploader.create_grant(guard.epoch);
         for result in self.replication.persist_objects(grant, vec![location]).await {
             result.map_err(convert_error)?;
         }
-        self.confirm_upload(uploader, guard, &[handle]).await.map(|()| handle)
+        self.confirm_upload(uploader, guard, &[handle], started_at).await.map(|()| handle)
     }
 
     /// A grant or root of an older epoch than a confirmed deletion would not withstand a delayed
@@ -137,6 +139,20 @@ impl Retention {
         let epoch = self.read_removal_epoch(uploader.tenant).await.map_err(convert_error)?;
         let guard = RemovalGuard { tenant: uploader.tenant, epoch };
         self.check_client_epoch(uploader, guard, hashes).map(|()| guard)
+    }
+
+    /// Like [`Self::create_upload_guard`]. The client's epoch was read after a barrier, so a node that
+    /// has reached it needs none: the request might as well have been delayed after that barrier.
+    async fn create_blob_guard(
+        &self,
+        uploader: Uploader,
+        hashes: impl IntoIterator<Item = Hash>,
+    ) -> Result<RemovalGuard, StoreError> {
+        let guard = RemovalGuard::new(self, uploader.tenant);
+        match uploader.client_epoch.is_some_and(|epoch| epoch <= guard.epoch) {
+            true => self.check_client_epoch(uploader, guard, hashes).map(|()| guard),
+            false => self.create_upload_guard(uploader, hashes).await,
+        }
     }
 
     /// Call it before each grant in the guard's epoch, which only a later removal revokes.
@@ -162,10 +178,11 @@ impl Retention {
         uploader: Uploader,
         guard: RemovalGuard,
         blobs: &[Handle],
+        started_at: Instant,
     ) -> Result<(), StoreError> {
+        let renewal = self.renew_announced_blobs(uploader, guard, blobs, started_at);
         let logging = self.log_blob_grants(uploader, guard, blobs);
-        let (renewal, logging) =
-            tokio::join!(biased; self.renew_announced_blobs(uploader, guard, blobs), logging);
+        let (renewal, logging) = tokio::join!(biased; renewal, logging);
         renewal.and(logging)
     }
 
@@ -221,10 +238,11 @@ impl Retention {
         uploader: Uploader,
         mut guard: RemovalGuard,
         blobs: &[Handle],
+        started_at: Instant,
     ) -> Result<(), StoreError> {
         let mut blobs = blobs.to_vec();
         for _ in 0..MAX_ATTEMPT_COUNT {
-            self.control.wait_for_read_barrier().await.map_err(convert_error)?;
+            self.control.wait_for_deferred_barrier(started_at).await.map_err(convert_error)?;
             let hashes: Vec<Hash> = blobs.iter().map(|blob| blob.hash).collect();
             let RemovalCheck { announced_hashes, next_guard, .. } =
                 self.check_removals(guard, &hashes).await.map_err(convert_error)?;

@@ -51,8 +51,7 @@ impl Reviewer {
         let mut progress = self.coordinator.create_progress(graph, hashes, outputs, context);
         self.coordinator.load_records(&mut progress, |_| true).await;
         // The abandoned sample may have found faults that nobody has arbitrated.
-        let faults = self.get_faults();
-        progress.apply_faults(|key| faults.contains(key));
+        self.fault_log.apply_faults(&self.get_faults(), &mut progress);
         self.coordinator.announce_faults(&mut progress).await;
         let steps = progress.sample_executed_steps();
         let monitoring = self.coordinator.monitor_thunk_samples(

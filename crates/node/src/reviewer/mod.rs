@@ -5,8 +5,9 @@
 //! remembers that until the whole cluster is reviewed. Repeating a review is harmless.
 
 mod abandoned_samples;
-mod doubts;
+mod disclosure;
 mod execution;
+mod invalidation;
 mod requests;
 
 use crate::component::{Component, deref_to_services};
@@ -16,7 +17,7 @@ use crate::services::Services;
 use crate::storage::{Description, Storage};
 use crate::types::{JobError, list_needed_objects};
 use hashfold_control::{
-    Command, Doubts, EndState, Fault, Faults, JobEntry, Lookup, NO_NODE, ReviewCommand,
+    Command, EndState, Fault, Faults, InvalidationVersion, JobEntry, Lookup, NO_NODE, ReviewCommand,
 };
 use hashfold_model::{Edge, Graph, Hash, JobId, Map, Outcome, Set, StepIndex, TenantId};
 use hashfold_replication::{Effort, LocateError};
@@ -33,7 +34,7 @@ use tokio::{
 const MAX_LOADING_JOB_COUNT: usize = 4;
 
 struct Review {
-    doubts: Doubts,
+    version: InvalidationVersion,
     /// A published step that relies on a suspect, and that could not be executed again for now.
     unconfirmed_key: Option<Hash>,
     finished_at: Instant,
@@ -107,8 +108,9 @@ impl Reviewer {
         self.control.wait_for_read_barrier().await?;
         let (entry, description) = self.load_reviewed_job(job).await?;
         let (tenant, hashes) = (entry.spec.tenant, &description.hashes);
-        // A later publication is confirmed for these doubts when it is made.
-        let doubts @ Doubts { suspect_count, .. } = self.get_faults().get_doubts();
+        // A later publication is confirmed for this invalidation version when it is made.
+        let version @ InvalidationVersion { suspect_count, .. } =
+            self.get_faults().get_invalidation_version();
         let read = || self.control.read_local_publications(tenant, hashes);
         let mut publications = self.run_in_place(hashes.len(), read)?;
         let find_outcome = |(step, lookup): (StepIndex, &Lookup)| match lookup {
@@ -159,24 +161,28 @@ impl Reviewer {
             self.control.wait_for_read_barrier().await?;
             faults = self.fault_results(tenant, &description, &publications, &faulted_keys).await?;
         }
+        if entry.end.as_ref().is_some_and(|end| end.state == EndState::Failed) {
+            self.disclose_faulted_outputs(tenant, &description, &faulted_keys).await?;
+        }
 
-        let confirmed = Doubts { suspect_count, ..faults.get_doubts() };
+        let confirmed = InvalidationVersion { suspect_count, ..faults.get_invalidation_version() };
         let faults = self.get_faults();
         unsettled_steps.retain(|step| !faults.contains(&hashes[*step as usize]));
         let unsettled_keys: Set<Hash> =
             unsettled_steps.iter().map(|s| hashes[*s as usize]).chain(skipped_keys).collect();
-        let is_new = |(key, known): &(Hash, Doubts)| {
+        let is_new = |(key, known): &(Hash, InvalidationVersion)| {
             !known.includes(&confirmed) && !unsettled_keys.contains(key) && !faults.contains(key)
         };
         let keys: Vec<Hash> =
             keys.into_iter().zip(confirmations).filter(is_new).map(|(key, _)| key).collect();
         for keys in keys.chunks(MAX_KEYS_PER_COMMAND) {
-            let command = ReviewCommand::Confirm { tenant, doubts: confirmed, keys: keys.to_vec() };
+            let command =
+                ReviewCommand::Confirm { tenant, version: confirmed, keys: keys.to_vec() };
             self.control.propose(Command::Review(command)).await?;
         }
         let step = self.find_step_with_inputs(tenant, &description.graph, unsettled_steps).await;
         let unconfirmed_key = step.map(|step| hashes[step as usize]);
-        Ok(Review { doubts, unconfirmed_key, finished_at: Instant::now() })
+        Ok(Review { version, unconfirmed_key, finished_at: Instant::now() })
     }
 
     /// Faults the results that descend from a known fault. Returns the faults that it applied.
@@ -202,7 +208,7 @@ impl Reviewer {
     ) -> Vec<(StepIndex, Outcome)> {
         let is_unpublished = |step: &StepIndex| publications[*step as usize] == Lookup::NotFound;
         let mut is_needed = vec![false; hashes.len()];
-        for label in graph.labels().iter().filter(|label| label.is_output) {
+        for label in graph.labels().iterate_outputs() {
             is_needed[label.step as usize] = is_unpublished(&label.step);
         }
         mark_ancestors(graph, &mut is_needed);
@@ -260,7 +266,7 @@ fn find_descendants(
     faults: &Faults,
 ) -> Descendants {
     let mut is_returned: Vec<bool> = publications.iter().map(|p| *p != Lookup::NotFound).collect();
-    for label in graph.labels().iter().filter(|label| label.is_output) {
+    for label in graph.labels().iterate_outputs() {
         is_returned[label.step as usize] = true;
     }
     let mut causes: Vec<Option<&Fault>> = Vec::with_capacity(hashes.len());

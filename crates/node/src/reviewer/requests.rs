@@ -5,7 +5,7 @@
 
 use super::{Review, Reviewer};
 use crate::types::JobError;
-use hashfold_control::Doubts;
+use hashfold_control::InvalidationVersion;
 use hashfold_model::{Hash, JobId, Member, Set};
 use hashfold_transport::{Lane, Rpc};
 use parking_lot::Mutex;
@@ -34,7 +34,7 @@ pub(super) enum ReviewScope {
 #[derive(Serialize, Deserialize)]
 pub(super) struct ReviewJob {
     job: JobId,
-    doubts: Doubts,
+    version: InvalidationVersion,
     scope: ReviewScope,
 }
 
@@ -57,8 +57,8 @@ pub(super) struct JobReviews {
 }
 
 impl Review {
-    fn is_usable(&self, doubts: &Doubts) -> bool {
-        self.doubts.includes(doubts)
+    fn is_usable(&self, version: &InvalidationVersion) -> bool {
+        self.version.includes(version)
             && (self.unconfirmed_key.is_none() || self.finished_at.elapsed() < REPETITION_INTERVAL)
     }
 
@@ -69,11 +69,11 @@ impl Review {
 }
 
 impl Reviewer {
-    /// Returns once `scope` of the job is reviewed for at least `doubts`.
+    /// Returns once `scope` of the job is reviewed for at least `version`.
     pub(super) async fn request_review(
         &self,
         job: JobId,
-        doubts: Doubts,
+        version: InvalidationVersion,
         scope: ReviewScope,
     ) -> Result<(), JobError> {
         let view = self.get_view();
@@ -84,7 +84,7 @@ impl Reviewer {
         };
         let position = u64::from_le_bytes(*job.0.first_chunk().expect("16 bytes"));
         let reviewer = view.select_nodes(position, 1, is_reviewer).pop().unwrap_or(self.index);
-        let call = self.transport.call(reviewer, ReviewJob { job, doubts, scope }, CALL_TIMEOUT);
+        let call = self.transport.call(reviewer, ReviewJob { job, version, scope }, CALL_TIMEOUT);
         match self.control.run_while_up(reviewer, call).await {
             Some(Ok(reply)) => reply,
             Some(Err(error)) => Err(JobError::Unavailable(format!("node {reviewer}: {error}"))),
@@ -94,17 +94,17 @@ impl Reviewer {
 
     /// The review continues if the caller stops waiting.
     pub(super) async fn serve_review(self, request: ReviewJob) -> Result<(), JobError> {
-        let (reviewer, ReviewJob { job, doubts, scope }) = (self.clone(), request);
+        let (reviewer, ReviewJob { job, version, scope }) = (self.clone(), request);
         let reviewing = self.tasks.spawn_with_result(async move {
             let reviews = reviewer.reviews.jobs.lock().entry(job).or_default().clone();
             if let Ok(latest) = reviews.latest.try_lock()
-                && let Some(review) = latest.as_ref().filter(|review| review.is_usable(&doubts))
+                && let Some(review) = latest.as_ref().filter(|review| review.is_usable(&version))
             {
                 return review.create_reply();
             }
             match scope {
                 ReviewScope::Keys(keys) => reviewer.review_keys(job, &reviews, keys).await,
-                scope => reviewer.review_whole_job(job, &reviews, doubts, scope).await,
+                scope => reviewer.review_whole_job(job, &reviews, version, scope).await,
             }
         });
         reviewing.await.unwrap_or_else(|| Err(JobError::Unavailable("the node is stopping".into())))
@@ -114,7 +114,7 @@ impl Reviewer {
         &self,
         job: JobId,
         reviews: &JobReviews,
-        doubts: Doubts,
+        version: InvalidationVersion,
         scope: ReviewScope,
     ) -> Result<(), JobError> {
         let is_background = matches!(scope, ReviewScope::Background);
@@ -126,7 +126,7 @@ impl Reviewer {
             // No background review has taken the notification, and a later one must not.
             futures::FutureExt::now_or_never(reviews.promotion.notified());
         }
-        if let Some(review) = latest.as_ref().filter(|review| review.is_usable(&doubts)) {
+        if let Some(review) = latest.as_ref().filter(|review| review.is_usable(&version)) {
             return review.create_reply();
         }
         if is_background {

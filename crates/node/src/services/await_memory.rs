@@ -16,7 +16,7 @@ const OVERDRAFT_DIVISOR: u64 = 16;
 type Account = (TenantId, JobId);
 
 #[derive(Default)]
-struct Ledger {
+struct MemoryUsage {
     reserved_bytes: Map<Account, u64>,
     total_bytes: u64,
     /// These are refused until all their awaits have ended. An abort takes long to reach the root of
@@ -24,7 +24,7 @@ struct Ledger {
     refused_jobs: Set<Account>,
 }
 
-impl Ledger {
+impl MemoryUsage {
     fn replace_reservation(&mut self, account: Account, old_bytes: u64, new_bytes: u64) {
         self.total_bytes = self.total_bytes - old_bytes + new_bytes;
         let size_bytes = self.reserved_bytes.entry(account).or_default();
@@ -54,11 +54,11 @@ impl Ledger {
 }
 
 #[derive(Default)]
-pub(super) struct AwaitMemory(Arc<Mutex<Ledger>>);
+pub(super) struct AwaitMemory(Arc<Mutex<MemoryUsage>>);
 
 /// Counts an await's memory until it is dropped.
 pub(crate) struct AwaitReservation {
-    ledger: Arc<Mutex<Ledger>>,
+    usage: Arc<Mutex<MemoryUsage>>,
     account: Account,
     size_bytes: u64,
 }
@@ -66,7 +66,7 @@ pub(crate) struct AwaitReservation {
 impl AwaitReservation {
     pub fn set_size(&mut self, size_bytes: u64) {
         let old_bytes = std::mem::replace(&mut self.size_bytes, size_bytes);
-        self.ledger.lock().replace_reservation(self.account, old_bytes, size_bytes);
+        self.usage.lock().replace_reservation(self.account, old_bytes, size_bytes);
     }
 }
 
@@ -88,17 +88,17 @@ impl Services {
         let graph_bytes = self.options.graph_memory_bytes;
         let capacity = (graph_bytes.saturating_sub(self.get_description_bytes()))
             .max(graph_bytes / MIN_SHARE_DIVISOR);
-        let (account, mut ledger) = ((context.tenant, context.job), self.await_memory.0.lock());
-        ledger.replace_reservation(account, 0, size_bytes);
+        let (account, mut usage) = ((context.tenant, context.job), self.await_memory.0.lock());
+        usage.replace_reservation(account, 0, size_bytes);
         if !limits.is_unbounded()
-            && (ledger.refused_jobs.contains(&account)
-                || ledger.is_overdrawn(account, capacity) && self.has_memory_pressure())
+            && (usage.refused_jobs.contains(&account)
+                || usage.is_overdrawn(account, capacity) && self.has_memory_pressure())
         {
-            ledger.refused_jobs.insert(account);
-            ledger.replace_reservation(account, size_bytes, 0);
+            usage.refused_jobs.insert(account);
+            usage.replace_reservation(account, size_bytes, 0);
             return Err(AbortReason::AwaitMemory { node: self.index, limit_bytes: capacity });
         }
-        Ok(AwaitReservation { ledger: self.await_memory.0.clone(), account, size_bytes })
+        Ok(AwaitReservation { usage: self.await_memory.0.clone(), account, size_bytes })
     }
 
     /// The reservations are estimates, which alone must not abort a job that fits.
@@ -119,11 +119,11 @@ mod tests {
     /// `jobs` has each job's tenant and size.
     fn list_overdrawn_jobs(jobs: &[(u32, u64)]) -> Vec<usize> {
         let get_account = |index: usize| (TenantId(jobs[index].0), JobId([index as u8; 16]));
-        let mut ledger = Ledger::default();
+        let mut usage = MemoryUsage::default();
         for (index, (_, size_bytes)) in jobs.iter().enumerate() {
-            ledger.replace_reservation(get_account(index), 0, *size_bytes);
+            usage.replace_reservation(get_account(index), 0, *size_bytes);
         }
-        (0..jobs.len()).filter(|index| ledger.is_overdrawn(get_account(*index), 1000)).collect()
+        (0..jobs.len()).filter(|index| usage.is_overdrawn(get_account(*index), 1000)).collect()
     }
 
     #[test]

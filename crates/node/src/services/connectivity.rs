@@ -1,7 +1,7 @@
 //! Has the leader mark this node down while it reaches too few members, or else relay its calls to
 //! the members that it misses.
 //!
-//! Heartbeats test only the link to the leader. Every role (coordinator, worker, accountant and
+//! Heartbeats test only the link to the leader. Every role (coordinator, worker, quota coordinator and
 //! maintainer) goes to a node that is up, so being marked down gives up all of them at once. Only the
 //! transport's verdicts count. Failed writes and slow replies do not, since full disks or overload
 //! would then mark every node down.

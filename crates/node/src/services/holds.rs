@@ -1,11 +1,12 @@
 //! Keeps values live. A value is never evicted, on any node, while a [`Hold`] of it exists.
 //!
-//! A node that sends a value without its bytes *lends* it: it keeps its own hold until the receiver
-//! drops the hold that it made of the loan. A lost release only keeps the value until its run ends.
+//! A node that sends a value without its bytes grants a *remote pin*: it keeps its own hold until the
+//! receiver drops the hold that it made of that pin. A lost release only keeps the value until its
+//! run ends.
 
 use super::AwaitReservation;
 use hashfold_model::{NodeIndex, NodeList};
-use hashfold_scheduler::{Loan, RunId};
+use hashfold_scheduler::{RemotePin, RunId};
 use hashfold_store::PinGuard;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
@@ -29,7 +30,7 @@ enum Reason {
 
 /// What to tell other nodes when a hold ends.
 pub(crate) enum Release {
-    Loan(RunId, Loan),
+    RemotePin(RunId, RemotePin),
     /// A finished nested run, whose outputs are live on its workers.
     Run(RunId, NodeList),
 }
@@ -84,14 +85,14 @@ impl Drop for Reason {
     }
 }
 
-/// The values that this node has lent, and the releases that it has yet to send.
-pub(crate) struct Loans {
+/// The values that this node has pinned for others, and the releases that it has yet to send.
+pub(crate) struct RemotePins {
     holds: Mutex<BTreeMap<(RunId, u64), Hold>>,
     next_id: AtomicU64,
     releases: mpsc::UnboundedSender<Release>,
 }
 
-impl Loans {
+impl RemotePins {
     /// `seed` must differ between the processes of one node.
     pub fn new(seed: u64) -> (Self, mpsc::UnboundedReceiver<Release>) {
         let (releases, receiver) = mpsc::unbounded_channel();
@@ -99,11 +100,11 @@ impl Loans {
         (Self { holds: Mutex::default(), next_id: (seed >> 40).into(), releases }, receiver)
     }
 
-    pub fn lend_value(&self, lender: NodeIndex, run: RunId, hold: Hold) -> Loan {
+    pub fn pin_value(&self, holder: NodeIndex, run: RunId, hold: Hold) -> RemotePin {
         tracing::trace!(target: "mechanism", "loan");
         let id = self.next_id.fetch_add(1, Ordering::Relaxed);
         self.holds.lock().insert((run, id), hold);
-        Loan { lender, partition: run.partition, id }
+        RemotePin { holder, partition: run.partition, id }
     }
 
     /// The hold that causes `release` when it ends.
@@ -111,9 +112,9 @@ impl Loans {
         Hold(Arc::new(Reason::Remote(Some(release), self.releases.clone())))
     }
 
-    pub fn end_loans(&self, loans: &[(RunId, u64)]) {
+    pub fn end_pins(&self, remote_pins: &[(RunId, u64)]) {
         let mut state = self.holds.lock();
-        let holds: Vec<Hold> = loans.iter().filter_map(|key| state.remove(key)).collect();
+        let holds: Vec<Hold> = remote_pins.iter().filter_map(|key| state.remove(key)).collect();
         drop(state);
         drop(holds);
     }

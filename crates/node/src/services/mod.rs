@@ -3,21 +3,25 @@
 mod await_memory;
 mod connectivity;
 mod cpu_history;
+mod delegation;
 mod graph_memory;
 mod holds;
 mod logged_state;
 mod parts;
 mod records;
 mod speed;
+mod starvation;
+mod submission_queue;
 mod write_pacing;
 
 pub(crate) use await_memory::AwaitReservation;
 pub(crate) use graph_memory::{
-    GraphReservation, QUEUED_APPLICATION_BYTES, STEP_STATE_BYTES, estimate_graph_bytes,
-    estimate_queue_bytes,
+    AssignedMemory, GraphReservation, QUEUED_APPLICATION_BYTES, STEP_STATE_BYTES,
+    estimate_graph_bytes, estimate_queue_bytes,
 };
-pub(crate) use holds::{Hold, Loans, Release};
+pub(crate) use holds::{Hold, Release, RemotePins};
 pub(crate) use parts::PendingParts;
+pub(crate) use submission_queue::{JobDemand, JobMemory};
 pub(crate) use write_pacing::WritePacer;
 
 use crate::component::Component;
@@ -61,9 +65,10 @@ pub struct ServiceParts {
     pub(crate) archive: Archive,
     pub(crate) engine: Arc<dyn Engine>,
     pub(crate) view: watch::Receiver<Arc<ClusterView>>,
-    pub(crate) loans: Loans,
+    pub(crate) remote_pins: RemotePins,
     pub(crate) speed: Arc<speed::SpeedSensors>,
     graph_memory: graph_memory::GraphMemory,
+    submission_queue: submission_queue::SubmissionQueue,
     await_memory: await_memory::AwaitMemory,
     next_serial: AtomicU64,
 }
@@ -76,7 +81,7 @@ impl Services {
         tasks: Tasks,
         engine: Arc<dyn Engine>,
         reporter: Arc<dyn FaultReporter>,
-        loans: Loans,
+        remote_pins: RemotePins,
     ) -> Result<Self, StartError> {
         transport.set_scale_options(*options.scale());
         let store_options = ObjectStoreOptions {
@@ -92,9 +97,10 @@ impl Services {
                 .await?;
         let view = control.subscribe_view();
         let barrier_control = control.clone();
-        let read_barrier = Some(ReadBarrier::new(move || {
+        let read_barrier = Some(ReadBarrier::new(move |upload_start| {
             let control = barrier_control.clone();
-            Box::pin(async move { control.wait_for_read_barrier().await.is_ok() })
+            let started_at = upload_start.unwrap_or_else(tokio::time::Instant::now);
+            Box::pin(async move { control.wait_for_deferred_barrier(started_at).await.is_ok() })
         }));
         let tombstones = Some(Arc::new(LoggedTombstones(control.clone())) as _);
         let index = transport.get_local_index();
@@ -133,6 +139,7 @@ impl Services {
             index: transport.get_local_index(),
             start_time: Instant::now(),
             graph_memory: Default::default(),
+            submission_queue: Default::default(),
             await_memory: Default::default(),
             next_serial: AtomicU64::new(options.seed),
             options,
@@ -145,7 +152,7 @@ impl Services {
             archive,
             engine,
             view,
-            loans,
+            remote_pins,
             speed,
         }))
     }
@@ -212,6 +219,12 @@ impl Services {
     /// The number of the tenant's removals that this node knows to have ended.
     pub(crate) fn get_closed_epoch(&self, tenant: TenantId) -> u64 {
         self.control.get_retention_status(tenant).get_closed_epoch()
+    }
+
+    /// The view is the one that writes use, which may follow the control log's state.
+    pub(crate) fn read_write_condition(&self) -> hashfold_model::WriteCondition {
+        let view_version = self.view.borrow().version();
+        hashfold_model::WriteCondition { view_version, ..self.control.compute_write_condition() }
     }
 
     /// The token for everything that is stored or restored for `job`. Its epoch precedes every removal

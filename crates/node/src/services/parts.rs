@@ -2,8 +2,7 @@
 
 use super::Services;
 use futures::future::{BoxFuture, FutureExt, pending};
-use hashfold_model::{Hash, Location, TenantId};
-use hashfold_replication::LocateError;
+use hashfold_model::Hash;
 use std::sync::Arc;
 use tokio::sync::Semaphore;
 
@@ -14,28 +13,14 @@ const CONCURRENT_PART_COUNT: usize = 4;
 /// The results of a batch's parts, each with the index of its key.
 pub(crate) type PendingParts<R> = Vec<BoxFuture<'static, Vec<(u32, R)>>>;
 
-impl Services {
-    /// Like `Replication::locate_objects`, in parallel parts.
-    pub(crate) async fn locate_in_parts(
-        &self,
-        tenant: Option<TenantId>,
-        hashes: &[Hash],
-    ) -> Vec<Result<Location, LocateError>> {
-        let locate = move |services: Services, indexes: Vec<u32>, hashes: Vec<Hash>| async move {
-            indexes
-                .into_iter()
-                .zip(services.replication.locate_objects(tenant, &hashes).await)
-                .collect()
-        };
-        let indexes = (0..hashes.len() as u32).collect();
-        let parts = self.start_parts(&Arc::new(hashes.to_vec()), indexes, locate);
-        let mut results = vec![Err(LocateError::Unavailable); hashes.len()];
-        for part in parts {
-            part.await.into_iter().for_each(|(index, result)| results[index as usize] = result);
-        }
-        results
-    }
+/// A node that stops must not take a part's absent results for its answers.
+pub(super) fn wait_for_part<T: Send + 'static>(
+    result: impl Future<Output = Option<T>> + Send + 'static,
+) -> BoxFuture<'static, T> {
+    async { if let Some(results) = result.await { results } else { pending().await } }.boxed()
+}
 
+impl Services {
     /// Spawns `read` for the `indexes` in each of several ranges of `keys`, with those keys in
     /// ascending order, so that a replica reads each block of its table once. Parts run on several
     /// threads, and reuse the buffers of earlier ones: new pages cost more than the lookups.
@@ -61,9 +46,7 @@ impl Services {
                 let keys = indexes.iter().map(|index| keys[*index as usize]).collect();
                 read(services, indexes, keys).await
             });
-            // A node that stops must not take a part's absent results for its answers.
-            async { if let Some(results) = result.await { results } else { pending().await } }
-                .boxed()
+            wait_for_part(result)
         };
         parts.into_iter().map(start_part).collect()
     }

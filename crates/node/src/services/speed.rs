@@ -7,11 +7,12 @@ use super::Services;
 use super::cpu_history::{CpuHistory, Measurement, weigh_traffic};
 use crate::logging::LogError;
 use crate::rpc::{GetSpeed, Speed};
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, future::OptionFuture, stream::FuturesUnordered};
 use hashfold_control::{Command, Control};
 use hashfold_model::{NodeList, SlowResource};
 use hashfold_replication::SpeedMonitor;
 use hashfold_store::{Delays, MIN_SLOW_DISK_DELAY, MeteredDisk};
+use hashfold_transport::watch;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -50,6 +51,9 @@ pub(crate) struct SpeedSensors {
     disk: Arc<MeteredDisk>,
     check_signal: Arc<Notify>,
     is_link_slow: AtomicBool,
+    pub(super) execution_signal: Notify,
+    is_host_slow: watch::Sender<bool>,
+    is_cpu_check_due: AtomicBool,
     cpu_history: Mutex<Option<CpuHistory>>,
 }
 
@@ -60,8 +64,27 @@ impl SpeedSensors {
             disk,
             check_signal,
             is_link_slow: false.into(),
+            execution_signal: Notify::new(),
+            is_host_slow: watch::Sender::new(false),
+            is_cpu_check_due: false.into(),
             cpu_history: Mutex::default(),
         }
+    }
+
+    /// Call it periodically while steps run.
+    pub(crate) fn request_host_check(&self) {
+        self.execution_signal.notify_waiters();
+    }
+
+    pub(super) fn set_host_slow(&self, is_slow: bool) {
+        self.is_host_slow.send_replace(is_slow);
+        self.request_check();
+    }
+
+    /// Other checks omit the CPU, whose measurement occupies a core here and on each asked peer.
+    pub(crate) fn request_cpu_check(&self) {
+        self.is_cpu_check_due.store(true, Relaxed);
+        self.request_check();
     }
 }
 
@@ -95,7 +118,8 @@ fn find_outliers(
     let cpu_factor = CPU_FACTORS[usize::from(logged.contains(&SlowResource::Cpu))];
     let disk_factor = DISK_FACTORS[usize::from(logged.contains(&SlowResource::Disk))];
     let is_delayed = |own, reference| own >= MIN_SLOW_DISK_DELAY.max(disk_factor * reference);
-    let is_cpu_slow = own.fuel_per_second <= reference.fuel_per_second / u64::from(cpu_factor);
+    let is_cpu_slow = (own.fuel_per_second.zip(reference.fuel_per_second))
+        .is_some_and(|(own, reference)| own <= reference / u64::from(cpu_factor));
     let is_disk_slow = is_delayed(own.read_delay, reference.read_delay)
         || is_delayed(own.sync_delay, reference.sync_delay);
     let resources =
@@ -110,7 +134,7 @@ fn compute_median(mut speeds: Vec<Speed>) -> Speed {
     Speed {
         read_bytes_per_second: speeds[index].read_bytes_per_second,
         fuel_per_second: speeds
-            .select_nth_unstable_by_key(index, |s| !s.fuel_per_second)
+            .select_nth_unstable_by_key(index, |s| std::cmp::Reverse(s.fuel_per_second))
             .1
             .fuel_per_second,
         read_delay: speeds.select_nth_unstable_by_key(index, |s| s.read_delay).1.read_delay,
@@ -130,12 +154,19 @@ impl Services {
                 continue;
             }
             let link = self.speed.is_link_slow.load(Relaxed).then_some(SlowResource::Link);
-            // Peers would answer over the slow link, so its entry does not wait for them.
+            let mut host = self.speed.is_host_slow.subscribe();
+            let is_new = |is_slow: &bool| *is_slow && !logged.contains(&SlowResource::Host);
+            // Peers would answer late, so a new entry for the link or the host does not wait for them.
             let mut resources = match link {
                 Some(link) if !logged.contains(&link) => logged.clone(),
-                _ => self.compare_with_peers(&mut reference, &logged).await,
+                _ => tokio::select! {
+                    biased;
+                    _ = host.wait_for(is_new) => logged.clone(),
+                    resources = self.compare_with_peers(&mut reference, &logged) => resources,
+                },
             };
             resources.extend(link);
+            resources.extend(host.borrow().then_some(SlowResource::Host));
             if let Some(peer_rate) =
                 reference.as_ref().and_then(|known| known.speed?.read_bytes_per_second)
                 && let Some(own_rate) = self.replication.get_read_bytes_per_second()
@@ -168,13 +199,20 @@ impl Services {
         reference: &mut Option<Reference>,
         logged: &BTreeSet<SlowResource>,
     ) -> BTreeSet<SlowResource> {
-        let (cpu, ()) = tokio::join!(biased; self.measure_cpu(), self.confirm_slow_read());
+        let is_cpu_slow = logged.contains(&SlowResource::Cpu);
+        let measures_cpu = self.speed.is_cpu_check_due.swap(false, Relaxed) || is_cpu_slow;
+        let measuring = OptionFuture::from(measures_cpu.then(|| self.measure_cpu()));
+        let (cpu, ()) = tokio::join!(biased; measuring, self.confirm_slow_read(logged));
+        let read_delays = self.speed.disk.get_read_delays();
         let own = Speed {
-            fuel_per_second: match logged.contains(&SlowResource::Cpu) {
+            fuel_per_second: cpu.map(|cpu| match is_cpu_slow {
                 true => cpu.latest.fuel_per_second,
                 false => cpu.compute_best_rate(),
+            }),
+            read_delay: match logged.contains(&SlowResource::Disk) {
+                true => read_delays.compute_median(),
+                false => read_delays.compute_median().min(read_delays.get_latest()),
             },
-            read_delay: self.speed.disk.get_read_delays().compute_median(),
             sync_delay: self.speed.disk.get_sync_delays().compute_median(),
             read_bytes_per_second: self.replication.get_read_bytes_per_second(),
         };
@@ -192,33 +230,37 @@ impl Services {
             } else {
                 REFERENCE_LIFETIME
             };
-            if time.elapsed() < max_age {
+            let lacks_cpu = speed.is_some_and(|speed| speed.fuel_per_second.is_none());
+            if time.elapsed() < max_age && !(measures_cpu && lacks_cpu) {
                 return outliers;
             }
         }
-        let speed = self.query_peer_speed().await;
+        let speed = self.query_peer_speed(measures_cpu).await;
         *reference =
             Some(Reference { speed, time: Instant::now(), covers_disk_delay: is_disk_delayed });
         compare(speed)
     }
 
-    /// A step reads its chunks in turn, so its own reads would take long to show a slow disk.
-    async fn confirm_slow_read(&self) {
+    /// A step reads its chunks in turn, so its own reads would take long to show a slow disk. They are
+    /// also late whenever its thread, which has a low priority, waits for a core.
+    async fn confirm_slow_read(&self, logged: &BTreeSet<SlowResource>) {
         let delays = self.speed.disk.get_read_delays();
-        if delays.get_latest() >= MIN_SLOW_DISK_DELAY
-            && delays.compute_median() < MIN_SLOW_DISK_DELAY
-        {
+        let needs_probes = match delays.compute_median() >= MIN_SLOW_DISK_DELAY {
+            true => !logged.contains(&SlowResource::Disk),
+            false => delays.get_latest() >= MIN_SLOW_DISK_DELAY,
+        };
+        if needs_probes {
             let probe_reads = || self.speed.disk.probe_reads(&self.tasks, READ_PROBE_TIMEOUT);
             tokio::join!(biased; probe_reads(), probe_reads());
         }
     }
 
-    async fn query_peer_speed(&self) -> Option<Speed> {
+    async fn query_peer_speed(&self, measures_cpu: bool) -> Option<Speed> {
         let view = self.get_view();
         let peers =
             self.sample_peers(&view).into_iter().filter(|node| self.is_reachable(&view, *node));
         let calls: FuturesUnordered<_> = (peers.take(ASKED_PEER_COUNT))
-            .map(|node| self.transport.call(node, GetSpeed, CALL_TIMEOUT))
+            .map(|node| self.transport.call(node, GetSpeed { measures_cpu }, CALL_TIMEOUT))
             .collect();
         let replies = calls.filter_map(|reply| std::future::ready(reply.ok()));
         let speeds: Vec<Speed> = replies.take(REPLY_COUNT).collect().await;
@@ -227,12 +269,12 @@ impl Services {
 
     /// An idle node's delays are old, so it syncs once more. A disk that the nodes share then makes
     /// none of them an outlier.
-    pub(crate) async fn report_speed(self) -> Speed {
-        let (cpu, ()) =
-            tokio::join!(biased; self.measure_cpu(), self.replication.probe_local_disk());
+    pub(crate) async fn report_speed(self, GetSpeed { measures_cpu }: GetSpeed) -> Speed {
+        let measuring = OptionFuture::from(measures_cpu.then(|| self.measure_cpu()));
+        let (cpu, ()) = tokio::join!(biased; measuring, self.replication.probe_local_disk());
         let summarize = |delays: Delays| delays.compute_median().max(delays.get_latest());
         Speed {
-            fuel_per_second: cpu.latest.fuel_per_second,
+            fuel_per_second: cpu.map(|cpu| cpu.latest.fuel_per_second),
             read_delay: summarize(self.speed.disk.get_read_delays()),
             sync_delay: summarize(self.speed.disk.get_sync_delays()),
             read_bytes_per_second: self.replication.get_read_bytes_per_second(),
@@ -264,7 +306,7 @@ mod tests {
     fn create_speed(fuel_per_second: u64, delay_ms: u64) -> Speed {
         let sync_delay = Duration::from_millis(delay_ms);
         Speed {
-            fuel_per_second,
+            fuel_per_second: Some(fuel_per_second),
             read_delay: Duration::ZERO,
             sync_delay,
             read_bytes_per_second: None,

@@ -8,17 +8,18 @@ use bytes::Bytes;
 use futures::future::join_all;
 use hashfold_control::{Attachment, JobEntry, MAX_INLINE_BYTES};
 use hashfold_model::{
-    Graph, GraphError, GraphSize, Handle, Hash, JobId, Location, Object, TenantId,
+    CHUNK_BYTES, Graph, GraphError, GraphSize, Handle, Hash, JobId, Kind, Location, Object,
+    TenantId,
 };
 use hashfold_replication::{Grant, TransferMeter};
 use hashfold_store::is_large_blob;
 use std::{sync::Arc, time::Duration};
 
 /// Below this size, the further hop costs more than two copies do.
-const MIN_DELEGATED_BYTES: u64 = 1 << 20;
+const MIN_DELEGATED_BYTES: u64 = 512 << 10;
 const MIN_DELEGATE_TIMEOUT: Duration = Duration::from_secs(1);
 const DELEGATE_BYTES_PER_US: u64 = 8;
-const ENCODED_BYTES_PER_STEP: usize = 64;
+const ENCODED_BYTES_PER_STEP: usize = 32;
 
 /// A decoded description with its steps' computation hashes.
 #[derive(Clone)]
@@ -46,6 +47,19 @@ impl Storage {
         let object = self.tasks.run_blocking(move || Object::from_blob(bytes)).await;
         let grant = self.read_fencing_token(tenant, job).create_root_grant();
         self.store_attached_object(&grant, object).await.map(Attachment::Stored)
+    }
+
+    /// Also caches the report, which the submitting request loads as soon as the job has ended.
+    pub(crate) async fn store_report(
+        &self,
+        entry: &JobEntry,
+        bytes: Bytes,
+    ) -> Result<Attachment, JobError> {
+        let attachment = self.store_attachment(entry.spec.tenant, entry.id, bytes.clone()).await?;
+        if attachment.find_stored_hash().is_some() && bytes.len() as u64 <= CHUNK_BYTES {
+            self.store.insert_cached(Object::from_blob(bytes));
+        }
+        Ok(attachment)
     }
 
     /// Stores `object` on the holders of its own hash, where a reader finds it without its record.
@@ -125,7 +139,7 @@ impl Storage {
         Ok((self.decode_admitted_description(bytes)?, reservation))
     }
 
-    fn measure_description(&self, bytes: &[u8]) -> Result<GraphSize, GraphError> {
+    pub(super) fn measure_description(&self, bytes: &[u8]) -> Result<GraphSize, GraphError> {
         self.run_in_place(bytes.len() / ENCODED_BYTES_PER_STEP, || Graph::measure_encoding(bytes))
     }
 
@@ -165,13 +179,13 @@ impl Storage {
     }
 
     pub(crate) async fn hash_description(&self, graph: Arc<Graph>) -> Description {
-        const PART_COUNT: u32 = 16;
-        const MINIMUM_PART_SIZE: u32 = 4096;
+        const MINIMUM_PART_SIZE: u32 = 8192;
         let step_count = graph.step_count() as u32;
-        if step_count <= MINIMUM_PART_SIZE {
-            return Description { hashes: Arc::new(graph.compute_hashes()), graph };
+        let part_size = step_count.div_ceil(self.options.core_count).max(MINIMUM_PART_SIZE);
+        if step_count <= part_size {
+            let hashes = self.run_in_place(graph.step_count(), || graph.compute_hashes());
+            return Description { hashes: Arc::new(hashes), graph };
         }
-        let part_size = step_count.div_ceil(PART_COUNT).max(MINIMUM_PART_SIZE);
         let hash_part = |start: u32| {
             let (graph, range) = (graph.clone(), start..step_count.min(start + part_size));
             self.tasks.run_blocking(move || graph.compute_partial_hashes(range))
@@ -202,6 +216,29 @@ impl Storage {
         entry: &JobEntry,
     ) -> Result<Arc<Graph>, JobError> {
         self.decode_admitted_description(&self.load_job_encoding(entry).await?)
+    }
+
+    /// Whether `description` encodes the graph of `entry`, also if an earlier release stored that in
+    /// another format.
+    pub(crate) async fn has_same_graph(
+        &self,
+        entry: &JobEntry,
+        description: &Bytes,
+    ) -> Result<bool, JobError> {
+        let is_identical = match &entry.spec.description {
+            Attachment::Inline(bytes) => bytes == description,
+            Attachment::Stored(handle) => handle.hash == Kind::Blob.hash_bytes(description),
+        };
+        if is_identical {
+            return Ok(true);
+        }
+        let stored = match self.load_job_encoding(entry).await {
+            Ok(stored) if !Graph::has_current_format(&stored) => stored,
+            Ok(_) | Err(JobError::Released(_) | JobError::Lost(_)) => return Ok(false),
+            Err(error) => return Err(error),
+        };
+        let (graph, _reservation) = self.decode_description(entry.spec.tenant, &stored)?;
+        Ok(self.run_in_place(graph.step_count(), || graph.encode() == *description))
     }
 
     pub(crate) async fn load_job_encoding(&self, entry: &JobEntry) -> Result<Bytes, JobError> {

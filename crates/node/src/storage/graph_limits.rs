@@ -1,9 +1,12 @@
 //! Refuses graphs that do not fit in this node's memory.
 
 use super::Storage;
-use crate::services::{GraphReservation, estimate_graph_bytes, estimate_queue_bytes};
+use crate::services::{
+    GraphReservation, JobDemand, JobMemory, QUEUED_APPLICATION_BYTES, STEP_STATE_BYTES,
+    estimate_graph_bytes, estimate_queue_bytes,
+};
 use crate::types::{JobError, RETRY_AFTER};
-use hashfold_model::{GraphError, GraphSize, TenantId};
+use hashfold_model::{GraphError, GraphSize, Priority, TenantId};
 use hashfold_scheduler::Progress;
 
 const MIN_CACHE_BYTES: u64 = 96 << 20;
@@ -31,8 +34,7 @@ impl Storage {
         graph_bytes: u64,
     ) -> Result<(), JobError> {
         let graph = progress.graph();
-        let operations =
-            progress.iterate_assigned_steps(self.index).map(|s| graph.get_operation(s));
+        let operations = progress.iterate_planned_steps(self.index).map(|s| graph.get_operation(s));
         // The estimates include the steps' cached results, for which a large cache has room.
         let cache_bytes = (self.options.memory_cache_bytes / 4 * 3).min(MAX_CACHED_RESULT_BYTES);
         let cache_bytes = cache_bytes.saturating_sub(MIN_CACHE_BYTES);
@@ -58,6 +60,22 @@ impl Storage {
             )));
         }
         Ok(())
+    }
+
+    /// Waits until the job of `description` may start beside the node's other work.
+    pub(crate) async fn admit_description(
+        &self,
+        (tenant, priority): (TenantId, Priority),
+        description: &[u8],
+    ) -> Result<JobMemory, JobError> {
+        let size = self.measure_description(description);
+        let step_count = size.as_ref().map_or(0, |size| size.step_count);
+        let graph_bytes = self.check_graph_memory(size, description.len())?;
+        let is_partitioned = step_count >= self.options.scale().min_partitioned_step_count as u64;
+        let step_bytes = QUEUED_APPLICATION_BYTES + STEP_STATE_BYTES * u64::from(is_partitioned);
+        let (encoded_bytes, assigned_bytes) = (description.len() as u64, step_bytes * step_count);
+        let demand = JobDemand { tenant, priority, encoded_bytes, graph_bytes, assigned_bytes };
+        self.wait_for_job_memory(demand).await
     }
 
     /// The client repeats a request whose graph does not fit beside the node's other graphs.

@@ -42,8 +42,14 @@ impl InputRestoration {
     pub async fn wait_for_progress(&self) -> bool {
         let Some(mut state) = self.find_running_state() else { return false };
         drop(tokio::time::timeout(BATCH_INTERVAL, state.wait_for(|state| state.has_ended)).await);
-        drop(state.wait_for(|state| state.is_surveyed || state.has_ended).await);
+        self.wait_for_survey().await;
         true
+    }
+
+    async fn wait_for_survey(&self) {
+        if let Some(mut state) = self.find_running_state() {
+            drop(state.wait_for(|state| state.is_surveyed || state.has_ended).await);
+        }
     }
 }
 
@@ -83,7 +89,8 @@ impl Storage {
         if !self.start_restoration(job, graph, indexes, missing_hashes, restoration).await {
             return (locations, false);
         }
-        restoration.wait_for_progress().await;
+        // Nothing is planned before this returns, so it does not wait for the first batch.
+        restoration.wait_for_survey().await;
         self.locate_ready_inputs(graph, indexes, restoration).await
     }
 

@@ -1,7 +1,6 @@
 //! Tells lost objects from unreachable ones, so that no request waits for what cannot return.
 
 use super::Storage;
-use crate::logging::LogError;
 use crate::types::{AnswerStatus, JobError, list_stored_objects};
 use hashfold_control::{Attachment, EndState, JobEntry};
 use hashfold_model::{Coverage, Graph, Hash, JobId, Set, TenantId};
@@ -58,7 +57,7 @@ impl Storage {
                 || self.has_vanished(handle.hash).await)
     }
 
-    /// Whether no node has a record or a copy of a stored object. The disk ledger misses the loss
+    /// Whether no node has a record or a copy of a stored object. The loss registry misses the loss
     /// of a record that was on substitutes, or in a damaged file.
     async fn has_vanished(&self, hash: Hash) -> bool {
         let view = self.get_view();
@@ -87,17 +86,14 @@ impl Storage {
         }
     }
 
-    /// Fails if the job has ended without its acceptance, and a step lacked a lost object.
+    /// Fails if the job has ended without its acceptance, and a step lacked a lost object, or the
+    /// report that would show this is unreadable.
     pub(crate) async fn check_lost_inputs(&self, entry: &JobEntry) -> Result<(), JobError> {
         let has_failed = entry.end.as_ref().is_some_and(|end| end.state == EndState::Failed);
         if !has_failed || entry.coverage.is_some() {
             return Ok(());
         }
-        let report = self
-            .load_stored_report(entry)
-            .await
-            .log_error("read the report of a job")
-            .unwrap_or_default();
+        let report = self.load_stored_report(entry).await?;
         for answer in report.outputs {
             if let AnswerStatus::Failed(error) = answer.status
                 && let Some(kind) = report.failure_kinds.get(&answer.computation)

@@ -11,12 +11,14 @@ mod policy;
 mod queries;
 mod recent_inputs;
 mod restore;
+mod shared_jobs;
 mod version_1_deletions;
 
 pub(crate) use attachments::Description;
 pub(crate) use input_restoration::InputRestoration;
 pub use locate::{AbsenceProof, ObjectStatus};
-pub(crate) use recent_inputs::{UnconfirmedInputs, check_input_statuses};
+pub(crate) use recent_inputs::{InputConfirmation, UnconfirmedInputs, check_input_statuses};
+pub(crate) use shared_jobs::{SharedJob, SharedObjects};
 
 use crate::component::{Component, deref_to_services};
 use crate::maintenance::Maintenance;
@@ -31,6 +33,7 @@ pub struct StorageParts {
     services: Services,
     pub(crate) maintenance: Maintenance,
     pub(crate) recent_inputs: Mutex<RecentInputs>,
+    shared_jobs: shared_jobs::SharedJobCache,
 }
 
 deref_to_services!(StorageParts);
@@ -41,6 +44,7 @@ impl Storage {
             services: services.clone(),
             maintenance: maintenance.clone(),
             recent_inputs: Mutex::default(),
+            shared_jobs: Mutex::default(),
         });
         storage.register(|storage, _, request| storage.store_delegated_attachment(request));
         services.tasks.spawn(storage.clone().restore_missing_objects());

@@ -2,14 +2,16 @@
 
 use super::FailureKinds;
 use bytes::Bytes;
-use hashfold_control::{ControlError, EndState, JobEntry, JobSpec, JobTotals, Rejection};
-pub use hashfold_model::{Answer, AnswerStatus};
-use hashfold_model::{Hash, JobId, NodeIndex, TenantId, wire};
+use hashfold_control::{
+    ControlError, EndState, JobEntry, JobSpec, JobTotals, Rejection, SpecOptions,
+};
+pub use hashfold_model::{Answer, AnswerStatus, JobState};
+use hashfold_model::{Hash, JobId, NodeIndex, Priority, TenantId, wire};
 use hashfold_replication::QuotaError;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
-const SETTINGS_FORMAT_VERSION: u8 = 4;
+const SETTINGS_FORMAT_VERSION: u8 = 5;
 pub(crate) const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, thiserror::Error, Serialize, Deserialize)]
@@ -36,10 +38,15 @@ pub enum JobError {
     TooLarge(String),
     #[error("{0}")]
     StorageQuotaExceeded(String),
+    #[error("{0}")]
+    MonthlyLimitReached(String),
     #[error("job {0} was released or has expired")]
     Released(JobId),
     #[error("job {0} has not finished; wait for it or cancel it first")]
     Unfinished(JobId),
+    /// The current state of a ref or a share does not allow the request.
+    #[error("{0}")]
+    Refused(String),
 }
 
 impl From<QuotaError> for JobError {
@@ -57,9 +64,16 @@ impl From<ControlError> for JobError {
             ControlError::Rejected(Rejection::JobConflict(_)) => Self::Conflict,
             ControlError::Rejected(Rejection::UnknownJob(_)) => Self::NotFound,
             ControlError::Rejected(
-                rejection
-                @ (Rejection::QuotaExceeded { .. } | Rejection::TooManyQueuedSteps { .. }),
+                rejection @ (Rejection::QuotaExceeded { .. }
+                | Rejection::TooManyQueuedSteps { .. }
+                | Rejection::MonthlyCreditsReserved),
             ) => Self::OverQuota(rejection.to_string()),
+            ControlError::Rejected(rejection @ Rejection::MonthlyLimitReached { .. }) => {
+                Self::MonthlyLimitReached(rejection.to_string())
+            }
+            ControlError::Rejected(rejection @ Rejection::LimitReached { .. }) => {
+                Self::TooLarge(rejection.to_string())
+            }
             ControlError::Rejected(Rejection::TooManyJobs) => {
                 Self::Overloaded { retry_after: RETRY_AFTER }
             }
@@ -88,6 +102,13 @@ pub struct JobOptions {
     pub removal_epoch: u64,
     /// The ID that the submitter chose, if another job had it and this one got a derived ID.
     pub requested_id: Option<JobId>,
+    pub priority: Priority,
+    /// A tree that the job retains, such as its script. It affects no result.
+    pub attachments: Option<Hash>,
+    /// Set only by the node. Some steps were free through a share, so no later job may inherit them.
+    pub has_shared_steps: bool,
+    /// Set only by the node. `budget` is what the tenant's monthly limit left for the job.
+    pub has_monthly_budget: bool,
 }
 
 impl JobOptions {
@@ -96,12 +117,21 @@ impl JobOptions {
         JobSettings::from_entry(entry).options.requested_id.unwrap_or(entry.id)
     }
 
+    /// An evaluation without a budget reserves nothing: its outputs are published, and so free,
+    /// or its tenant had no monthly limit.
+    pub(crate) fn get_reserved_credits(&self) -> Option<u64> {
+        self.budget.or(self.is_evaluation.then_some(0))
+    }
+
     /// Whether a job with these options does what a repeated submission with `requested` asks for.
     pub(crate) fn satisfies_request(&self, requested: &Self) -> bool {
         let get_lifetime_ms = |options: &Self| options.expire_after_ms.unwrap_or(u64::MAX);
         (self.execute_twice || !requested.execute_twice)
-            && (requested.budget.is_none() || requested.budget == self.budget)
+            && (requested.budget.is_none()
+                || requested.has_monthly_budget
+                || requested.budget == self.budget)
             && get_lifetime_ms(self) >= get_lifetime_ms(requested)
+            && (requested.attachments.is_none() || requested.attachments == self.attachments)
             && self.requested_id == requested.requested_id
     }
 }
@@ -115,8 +145,10 @@ pub(crate) struct JobSettings {
 
 impl JobSettings {
     pub fn encode(&self, queued_step_count: u64) -> Vec<u8> {
-        let settings = wire::encode_versioned(SETTINGS_FORMAT_VERSION, self);
-        JobSpec::encode_options(queued_step_count, &settings)
+        let settings = &wire::encode_versioned(SETTINGS_FORMAT_VERSION, self);
+        let reserved_credits = self.options.get_reserved_credits();
+        SpecOptions { queued_step_count: Some(queued_step_count), reserved_credits, settings }
+            .encode()
     }
 
     /// Whether the job started in store format 1, whose deletions left no tombstones.
@@ -150,8 +182,13 @@ impl JobSettings {
             let options = JobOptions { expire_after_ms, parent, label, removal_epoch, ..options };
             Self { options, step_count }
         };
-        let (_, bytes) = spec.decode_options();
+        let convert_version_4 = |(flags, lifetime, requested_id, step_count)| {
+            let Self { options, .. } = convert_version_3((flags, lifetime, step_count));
+            Self { options: JobOptions { requested_id, ..options }, step_count }
+        };
+        let bytes = spec.decode_options().settings;
         wire::decode_versioned(SETTINGS_FORMAT_VERSION, bytes)
+            .or_else(|_| wire::decode_versioned(4, bytes).map(convert_version_4))
             .or_else(|_| wire::decode_versioned(3, bytes).map(convert_version_3))
             .or_else(|_| wire::decode_versioned(2, bytes).map(convert_version_2))
             // Defaults would drop the job's budget and its checks.
@@ -159,26 +196,21 @@ impl JobSettings {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum JobState {
-    /// Started, but not yet accepted.
-    Pending,
-    Running,
-    Succeeded,
-    Failed,
-    Cancelled,
-}
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct JobStatus {
     pub job: JobId,
     pub tenant: TenantId,
     pub label: Option<String>,
+    pub priority: Priority,
+    pub attachments: Option<Hash>,
     pub state: JobState,
+    /// The control log has the job's coverage.
+    pub is_accepted: bool,
     pub totals: JobTotals,
     pub finished_step_count: u64,
     pub waiting_for: Option<String>,
+    /// The error of a step that has failed in a running job.
+    pub step_failure: Option<String>,
     pub coordinator: NodeIndex,
     pub submitted_at_ms: u64,
     pub finished_at_ms: Option<u64>,
@@ -202,10 +234,14 @@ impl JobStatus {
             job: entry.id,
             tenant: entry.spec.tenant,
             label: options.label,
+            priority: options.priority,
+            attachments: options.attachments,
             state,
+            is_accepted: entry.coverage.is_some(),
             totals: entry.end.as_ref().map_or(initial_totals, |end| end.totals),
             finished_step_count: if state == JobState::Succeeded { step_count } else { 0 },
             waiting_for: None,
+            step_failure: None,
             coordinator: entry.coordinator,
             submitted_at_ms: entry.spec.submitted_at_ms,
             finished_at_ms: entry.end.as_ref().map(|end| end.finished_at_ms),
@@ -230,6 +266,7 @@ pub struct TimelineSample {
     pub elapsed_us: u64,
     pub executing_us: u64,
     pub waiting_us: u64,
+    pub queued_us: u64,
     pub finished_step_count: u64,
 }
 
@@ -240,16 +277,20 @@ pub struct NodeTotals {
     pub execution_count: u64,
     pub executing_us: u64,
     pub waiting_us: u64,
+    pub queued_us: u64,
     pub transferred_bytes: u64,
 }
 
-/// Where a job's slot time went. Time that is neither executing nor waiting for data is idle.
+/// Where a job's slot time went. Time that is not executing, waiting for data or queued behind other
+/// jobs is idle.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Timeline {
     pub slot_count: u64,
     /// From the arrival of the description until the first assignment.
     pub planning_us: u64,
     pub duration_us: u64,
+    /// The length of the first part, whose samples were lost with every node that had a copy.
+    pub unknown_us: u64,
     pub samples: Vec<TimelineSample>,
     pub nodes: Vec<NodeTotals>,
 }
@@ -260,18 +301,20 @@ pub struct JobReport {
     /// Empty for a cancelled job.
     pub outputs: Vec<Answer>,
     pub failure_kinds: FailureKinds,
+    /// The error of a step that failed before the job was cancelled.
+    pub step_failure: Option<String>,
     pub usage: Vec<ProcedureUsage>,
     pub timeline: Timeline,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Estimate {
     /// For each step, whether the tenant's earlier jobs make executing it unnecessary.
     pub answered: Vec<bool>,
-    /// The mean price of each procedure in the tenant's recent jobs, summed over the other steps.
-    pub estimated_price: u64,
-    /// Steps whose procedure has no recent price. They count as the minimum price.
-    pub unpriced_step_count: u64,
+    /// For the other steps.
+    pub prediction: hashfold_estimate::Prediction,
+    /// The graph's objects that the tenant has not stored.
+    pub missing_objects: Vec<Hash>,
 }
 
 /// A graph as a delta from the graph of an earlier job.
@@ -289,5 +332,6 @@ pub struct LiveStatus {
     pub totals: JobTotals,
     pub finished_step_count: u64,
     pub waiting_for: Option<String>,
+    pub step_failure: Option<String>,
     pub timeline: Timeline,
 }

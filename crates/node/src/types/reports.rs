@@ -1,6 +1,6 @@
 //! The stored format of a job's report.
 
-use super::{Answer, AnswerStatus, ProcedureUsage, Timeline};
+use super::{Answer, AnswerStatus, NodeTotals, ProcedureUsage, Timeline, TimelineSample};
 use hashfold_model::Hash;
 use hashfold_model::wire::{self, DecodeError};
 use serde::{Deserialize, Serialize};
@@ -41,8 +41,13 @@ pub(crate) struct StoredReport {
     pub timeline: Timeline,
     pub outputs: Vec<Answer>,
     pub failure_kinds: FailureKinds,
+    /// Only a cancelled job has it, since that has no outputs.
+    pub step_failure: Option<String>,
     /// An earlier run of the job was abandoned.
     pub is_from_later_run: bool,
+    /// It has format version 1. The reviews of those releases did not disclose a failed output's fault.
+    #[serde(skip)]
+    pub precedes_disclosures: bool,
 }
 
 impl StoredReport {
@@ -58,9 +63,35 @@ impl StoredReport {
     }
 }
 
+/// The fields of a [`Timeline`], of its samples and of its nodes, without `queued_us`.
+type TimelineVersion1 = (u64, u64, u64, Vec<[u64; 4]>, Vec<(u32, u32, [u64; 4])>);
+
+fn migrate_timeline(
+    (slot_count, planning_us, duration_us, samples, nodes): TimelineVersion1,
+) -> Timeline {
+    let migrate_sample = |[elapsed_us, executing_us, waiting_us, finished_step_count]: [u64; 4]| {
+        TimelineSample { elapsed_us, executing_us, waiting_us, queued_us: 0, finished_step_count }
+    };
+    let migrate_totals = |(node, slot_count, totals): (u32, u32, [u64; 4])| {
+        let [execution_count, executing_us, waiting_us, transferred_bytes] = totals;
+        NodeTotals {
+            node,
+            slot_count,
+            execution_count,
+            executing_us,
+            waiting_us,
+            queued_us: 0,
+            transferred_bytes,
+        }
+    };
+    let samples = samples.into_iter().map(migrate_sample).collect();
+    let nodes = nodes.into_iter().map(migrate_totals).collect();
+    Timeline { slot_count, planning_us, duration_us, unknown_us: 0, samples, nodes }
+}
+
 /// Version 1 has only messages. The patterns are those of its releases, and must never change.
 fn migrate_version_1(
-    (usage, timeline, outputs): (Vec<ProcedureUsage>, Timeline, Vec<Answer>),
+    (usage, timeline, outputs): (Vec<ProcedureUsage>, TimelineVersion1, Vec<Answer>),
 ) -> StoredReport {
     let classify_failure = |answer: &Answer| {
         let AnswerStatus::Failed(message) = &answer.status else { return None };
@@ -75,7 +106,16 @@ fn migrate_version_1(
         Some((answer.computation, kind))
     };
     let failure_kinds = outputs.iter().filter_map(classify_failure).collect();
-    StoredReport { usage, timeline, outputs, failure_kinds, is_from_later_run: false }
+    let timeline = migrate_timeline(timeline);
+    StoredReport {
+        usage,
+        timeline,
+        outputs,
+        failure_kinds,
+        step_failure: None,
+        is_from_later_run: false,
+        precedes_disclosures: true,
+    }
 }
 
 #[cfg(test)]

@@ -8,6 +8,7 @@
 use super::recording::CompletedStep;
 use super::{State, Worker, WorkerRun};
 use crate::services::WritePacer;
+use hashfold_scheduler::RunId;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::time::timeout;
 
@@ -23,7 +24,7 @@ const CONCURRENT_BATCH_COUNT: usize = 2;
 impl State {
     pub(super) fn add_to_batch(&mut self, step: CompletedStep) {
         let (pending_count, batch_count) =
-            (self.queue.count_pending_steps(step.ticket.run), self.completed.len() + 1);
+            (self.queue.count_pending_steps(step.step_id.run), self.completed.len() + 1);
         let near_end_count = (NEAR_END_FACTOR * pending_count).max(MIN_NEAR_END_STEP_COUNT);
         let is_awaited =
             pending_count == 0 || batch_count >= near_end_count.min(MAX_BATCH_STEP_COUNT);
@@ -31,6 +32,14 @@ impl State {
         self.is_batch_awaited |= is_awaited;
         self.may_batch_grow = !step.may_stop_run && (self.may_batch_grow || batch_count == 1);
         self.completed.push(step);
+    }
+
+    /// Ends the batch if a handover has left `run` only running steps, which may be long.
+    pub(super) fn end_batch_after_handover(&mut self, run: RunId) {
+        let running_count = self.executions.iter().len();
+        if !self.completed.is_empty() && self.queue.count_pending_steps(run) <= running_count {
+            (self.is_batch_awaited, self.wakes_recorder) = (true, true);
+        }
     }
 }
 

@@ -109,6 +109,7 @@ impl Worker {
             context: RunContext {
                 depth: run.context.depth + 1,
                 thunk_holders,
+                gatherers: Default::default(),
                 lazy_limits: run.get_lazy_limits(),
                 is_resumed: run.context.is_resumed || later_holder.is_some(),
                 suspects: run.context.suspects.clone(),
@@ -117,7 +118,7 @@ impl Worker {
                     true => self.create_serial(),
                     false => run.context.marker_seed,
                 },
-                payer: run.context.payer.or_else(|| Some(run.create_payer(task.ticket))),
+                payer: run.context.payer.or_else(|| Some(run.create_payer(task.step_id))),
                 relocated_bytes: destination.map_or(0, |destination| destination.held_bytes),
                 timeout_count: count_timeouts(task),
                 ..run.context
@@ -174,7 +175,9 @@ impl Worker {
         let waiting = Box::pin(self.wait_for_suspension(&task, &mut continuation, suspension));
         let Some(result) = task.run.cancellation.run_until_cancelled(waiting).await else { return };
         self.update_worker(|state| match result {
-            Ok(Resumption::Execute) => state.queue.resume_step(task.ticket, Box::new(continuation)),
+            Ok(Resumption::Execute) => {
+                state.queue.resume_step(task.step_id, Box::new(continuation))
+            }
             Ok(Resumption::Known(outcome, holders)) => {
                 let executor = holders.first().copied().unwrap_or(self.index);
                 let hold = (outcome.get_value())

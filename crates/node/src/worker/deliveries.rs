@@ -1,10 +1,11 @@
 //! Sends values straight from their producers to their consumers' nodes.
 //!
-//! A small value travels with its bytes while the receiver has credit. Any other is lent, and the
-//! receiver fetches it. Nothing waits for a timer: the transport batches while a socket is busy.
+//! A small value travels with its bytes while the receiver has credit. Any other gets a remote pin,
+//! and the receiver fetches it. Nothing waits for a timer: the transport batches while a socket is
+//! busy.
 
 use super::{Arrival, Delivery, Worker, WorkerRun};
-use crate::rpc::{CALL_TIMEOUT, Deliver, DeliverBulk, ReleaseLoans};
+use crate::rpc::{CALL_TIMEOUT, Deliver, DeliverBulk, ReleasePins};
 use crate::services::{Hold, Release};
 use bytes::Bytes;
 use hashfold_model::{CHUNK_BYTES, Handle, Kind, Map, NodeIndex, Object};
@@ -40,13 +41,9 @@ pub(super) fn is_pushed(handle: &Handle, reader_count: usize) -> bool {
             || handle.size.saturating_mul(reader_count as u64) <= MAX_PUSHED_BYTES)
 }
 
-fn count_bytes(values: &[KnownValue]) -> u64 {
-    values.iter().flat_map(|value| &value.bytes).map(|bytes| bytes.len() as u64).sum()
-}
-
 impl Worker {
     pub(super) fn send_deliveries(&self, deliveries: Vec<Delivery>) {
-        let mut messages: BTreeMap<(NodeIndex, RunId), Vec<KnownValue>> = BTreeMap::new();
+        let mut messages: BTreeMap<(NodeIndex, RunId, bool), Vec<KnownValue>> = BTreeMap::new();
         for Delivery { run, attachment, route, value, hold } in deliveries {
             let Route { step, destinations, exports, pushes_bytes } = route;
             let handle = value.location.handle;
@@ -61,25 +58,31 @@ impl Worker {
                 let mut value = KnownValue { id: ValueId::Step(step), ..value.clone() };
                 value.bytes = (bytes.clone())
                     .filter(|_| node != self.index && self.take_credit(node, handle.size));
-                self.lend_unless_pushed((run, &attachment), &mut value, hold.as_ref());
-                messages.entry((node, consuming_run)).or_default().push(value);
+                self.pin_unless_pushed((run, &attachment), &mut value, hold.as_ref());
+                let is_gathered =
+                    node != self.index && attachment.context.gatherers.contains(&node);
+                messages.entry((node, consuming_run, is_gathered)).or_default().push(value);
             }
         }
-        for ((node, run), values) in messages {
-            self.send_delivery(node, Deliver { run, values });
+        for ((node, run, is_gathered), values) in messages {
+            match is_gathered {
+                true => self.start_gathered_delivery(node, Deliver { run, values }),
+                false => self.send_delivery(node, Deliver { run, values }),
+            }
         }
     }
 
     /// Opens the connections that `steps` will use often, so that no value waits for a handshake.
-    pub(super) fn connect_to_consumers(&self, steps: &[AssignedStep]) {
+    pub(super) fn connect_to_consumers(&self, steps: &[AssignedStep], gatherers: &[NodeIndex]) {
         let mut counts: BTreeMap<NodeIndex, u64> = BTreeMap::new();
         let exports = steps.iter().flat_map(|step| &step.exports).map(|export| &export.node);
         for node in steps.iter().flat_map(|step| &step.destinations).chain(exports) {
-            *counts.entry(*node).or_default() += u64::from(*node != self.index);
+            *counts.entry(*node).or_default() +=
+                u64::from(*node != self.index && !gatherers.contains(node));
         }
         for (node, _) in counts.into_iter().filter(|(_, count)| *count >= DIRECT_MESSAGE_COUNT) {
             self.transport.bypass_relays(node);
-            self.transport.send(node, ReleaseLoans(Vec::new()));
+            self.transport.send(node, ReleasePins(Vec::new()));
         }
     }
 
@@ -87,18 +90,18 @@ impl Worker {
         Some(self.store.read_object(&handle.hash).ok()??.bytes().clone())
     }
 
-    pub(super) fn lend_unless_pushed(
+    pub(super) fn pin_unless_pushed(
         &self,
         (id, run): (RunId, &WorkerRun),
         value: &mut KnownValue,
         hold: Option<&Hold>,
     ) {
         if let (None, Some(hold)) = (&value.bytes, hold) {
-            let loan = self.loans.lend_value(self.index, id, hold.clone());
-            value.loan = Some(loan);
-            // The run may have ended its loans just before this one.
+            let remote_pin = self.remote_pins.pin_value(self.index, id, hold.clone());
+            value.remote_pin = Some(remote_pin);
+            // The run may have ended its remote pins just before this one.
             if run.cancellation.is_cancelled() {
-                self.loans.end_loans(&[(id, loan.id)]);
+                self.remote_pins.end_pins(&[(id, remote_pin.id)]);
             }
         }
     }
@@ -109,15 +112,27 @@ impl Worker {
         let is_granted = credit.used_bytes < CREDIT_BYTES || size_bytes <= TINY_VALUE_BYTES;
         if is_granted {
             credit.used_bytes += size_bytes;
-            credit.unrequested_bytes += size_bytes;
         }
         is_granted
+    }
+
+    fn return_credit(&self, node: NodeIndex, size_bytes: u64) {
+        self.credits.0.lock().entry(node).or_default().used_bytes -= size_bytes;
+    }
+
+    fn start_gathered_delivery(&self, gatherer: NodeIndex, message: Deliver) {
+        let (worker, size_bytes) = (self.clone(), message.count_bytes());
+        self.tasks.spawn(async move {
+            worker.send_to_gatherer(gatherer, message).await;
+            worker.return_credit(gatherer, size_bytes);
+        });
     }
 
     fn send_delivery(&self, to: NodeIndex, message: Deliver) {
         let mut credits = self.credits.0.lock();
         let credit = credits.entry(to).or_default();
         credit.message_count += 1;
+        credit.unrequested_bytes += message.count_bytes();
         let is_frequent = credit.message_count.is_multiple_of(DIRECT_MESSAGE_COUNT);
         let returned_bytes = (credit.unrequested_bytes >= ACKNOWLEDGED_BYTES)
             .then(|| std::mem::take(&mut credit.unrequested_bytes));
@@ -128,14 +143,14 @@ impl Worker {
         let Some(returned_bytes) = returned_bytes else { return self.transport.send(to, message) };
         let worker = self.clone();
         self.tasks.spawn(async move {
-            let result = match count_bytes(&message.values) >= ACKNOWLEDGED_BYTES {
+            let result = match message.count_bytes() >= ACKNOWLEDGED_BYTES {
                 true => worker.transport.call(to, DeliverBulk(message), CALL_TIMEOUT).await,
                 false => worker.transport.call(to, message, CALL_TIMEOUT).await,
             };
             if let Err(error) = result {
                 tracing::debug!(%error, "a delivery may be lost; its coordinator will repeat it");
             }
-            worker.credits.0.lock().entry(to).or_default().used_bytes -= returned_bytes;
+            worker.return_credit(to, returned_bytes);
         });
     }
 
@@ -147,20 +162,21 @@ impl Worker {
         });
     }
 
-    /// Takes the bytes and loans out of `values`. Also returns the number of those bytes.
+    /// Takes the bytes and remote pins out of `values`. Also returns the number of those bytes.
     pub(super) fn accept_values(
         &self,
         run: RunId,
         values: &mut [KnownValue],
     ) -> (Vec<Arrival>, u64) {
-        let byte_count = count_bytes(values);
+        let byte_count = KnownValue::count_bytes(values);
         (values.iter_mut().map(|value| self.accept_value(run, value)).collect(), byte_count)
     }
 
     fn accept_value(&self, run: RunId, value: &mut KnownValue) -> Arrival {
         let (handle, is_stored) = (value.location.handle, matches!(value.id, ValueId::Object(_)));
-        let loan = value.loan.take();
-        let loan = loan.map(|loan| self.loans.create_hold(Release::Loan(run, loan)));
+        let remote_pin = value.remote_pin.take();
+        let remote_pin = remote_pin
+            .map(|remote_pin| self.remote_pins.create_hold(Release::RemotePin(run, remote_pin)));
         // Bytes that do not match are discarded (I9).
         if let Some(object) = value.bytes.take().map(Object::from_blob)
             && object.handle() == handle
@@ -174,14 +190,14 @@ impl Worker {
         }
         // A holder of a tree may lack what the tree reaches.
         if handle.kind != Kind::Blob || !value.location.holders.contains(&self.index) {
-            return Arrival { is_local: false, hold: loan };
+            return Arrival { is_local: false, hold: remote_pin };
         }
         // The holder of a striped blob has only a cached copy, or none.
         if is_stored && !hashfold_store::is_large_blob(&handle) {
-            return Arrival { is_local: true, hold: loan };
+            return Arrival { is_local: true, hold: remote_pin };
         }
         let pin = self.store.pin(handle.hash);
         let is_local = self.store.find_handle(&handle.hash).is_some();
-        Arrival { is_local, hold: if is_local { Some(pin.into()) } else { loan } }
+        Arrival { is_local, hold: if is_local { Some(pin.into()) } else { remote_pin } }
     }
 }

@@ -211,23 +211,23 @@ impl Continuation {
 
 impl State {
     pub(super) fn stop_step(&mut self, task: &Task, continuation: Continuation, stop: Stop) {
-        let ticket = task.ticket;
-        tracing::debug!(?ticket, ?stop, "a step stopped without an outcome");
+        let step_id = task.step_id;
+        tracing::debug!(?step_id, ?stop, "a step stopped without an outcome");
         let price = continuation.tail_call_price + continuation.usage.compute_price();
         let aborted_price = if task.mode == ExecutionMode::First { price } else { 0 };
         let spending = Spending { charges: continuation.charges, aborted_price };
         let result = match stop {
-            Stop::Missing(object) => return self.queue.block_step(ticket, object),
+            Stop::Missing(object) => return self.queue.block_step(step_id, object),
             Stop::Aborted(abort) => StepResult::Aborted(abort, spending),
             Stop::TimedOut => {
-                tracing::warn!(?ticket, task.timeout_count, "an execution timed out; retrying");
+                tracing::warn!(?step_id, task.timeout_count, "an execution timed out; retrying");
                 self.timeout_count += 1;
                 StepResult::TimedOut
             }
             Stop::Faulted => StepResult::Faulted,
             Stop::Unable(reason) => StepResult::Unable(reason, spending),
         };
-        self.queue.fail_step(ticket, result);
+        self.queue.fail_step(step_id, result);
     }
 }
 
@@ -396,7 +396,7 @@ impl Worker {
                 continuation.holds.pop_if(|(hash, hold)| *hash == value.hash && hold.is_pin());
             return stored.map_or_else(|| self.store.pin(value.hash).into(), |(_, hold)| hold);
         }
-        let inputs = if is_local { Vec::new() } else { state.queue.list_input_holds(task.ticket) };
+        let inputs = if is_local { Vec::new() } else { state.queue.list_input_holds(task.step_id) };
         continuation.holds.drain(..).map(|(_, hold)| hold).chain(inputs).collect()
     }
 
@@ -436,7 +436,7 @@ impl Worker {
                 state.complete_step(completed, (is_local, hold), Some(executing));
             }
             Ending::Suspended(suspension) => {
-                state.queue.suspend_step(task.ticket);
+                state.queue.suspend_step(task.step_id);
                 self.tasks.spawn(self.clone().resume_when_ready(task, continuation, suspension));
             }
             // An execution that finished before it noticed its interruption is valid.
@@ -450,8 +450,8 @@ impl Worker {
                     tracing::trace!(target: "mechanism", "preemption");
                     // A sampled check without a continuation may be preempted again at once.
                     match task.mode.is_background() && continuation.awaited.is_empty() {
-                        true => state.queue.requeue_step(task.ticket),
-                        false => state.queue.resume_step(task.ticket, Box::new(continuation)),
+                        true => state.queue.requeue_step(task.step_id),
+                        false => state.queue.resume_step(task.step_id, Box::new(continuation)),
                     }
                 }
                 Some(Interruption::TimedOut) => self.stop_timed_out_step(state, task, continuation),

@@ -91,7 +91,7 @@ impl Worker {
         hashes.dedup();
         let missing = self.replication.find_missing_objects(hashes).await.into_iter().collect();
         self.update_worker(|state| {
-            state.queue.report_missing_objects(task.ticket, object, missing)
+            state.queue.report_missing_objects(task.step_id, object, missing)
         });
     }
 }

@@ -4,14 +4,12 @@ use super::deliveries::is_pushed;
 use super::{Departure, Worker};
 use crate::rpc::{Assign, CALL_TIMEOUT, RequestSteps, StepReply};
 use hashfold_model::{ClusterView, Edge, NodeIndex};
-use hashfold_scheduler::{Assignment, StepRequest};
+use hashfold_scheduler::{Assignment, MAX_HANDOVER_INLINE_BYTES, StepRequest};
 use tokio::time::Instant;
 
 /// With a grid, a worker offers its steps to this many of the next workers in its row and in its
 /// column, which need neither a relay nor a new connection.
 const GRID_PEER_COUNT: usize = 2;
-/// The inputs that travel with a handover. The receiver fetches the others.
-const MAX_INLINE_BYTES: u64 = 256 << 10;
 
 fn select_peers(
     view: &ClusterView,
@@ -58,8 +56,7 @@ impl Worker {
 
     /// A suspect, slow or cut-off node, or one with a full disk, gets no steps from coordinators either.
     pub(super) fn can_take_steps(&self) -> bool {
-        let view = self.view.borrow();
-        view.find_member(self.index).is_some_and(|member| member.can_execute())
+        self.get_view().find_member(self.index).is_some_and(|member| member.can_execute())
             && !self.store.is_cache_failing()
             && !self.control.is_cut_off()
             && !self.control.get_slow_nodes().contains(self.index)
@@ -93,7 +90,11 @@ impl Worker {
     pub(super) fn hand_over_steps(&self, to: NodeIndex, request: &StepRequest) -> StepReply {
         let is_usable = self.view.borrow().find_member(to).is_some_and(|m| m.can_execute());
         let (departure, wait) = self.update_worker(|state| match is_usable {
-            true => state.queue.handle_step_request(to, request, state.count_free_slots()),
+            true => {
+                let reply = state.queue.handle_step_request(to, request, state.count_free_slots());
+                reply.0.iter().for_each(|departure| state.end_batch_after_handover(departure.run));
+                reply
+            }
             false => (None, None),
         });
         departure.iter().for_each(|departure| trace_handover(&departure.assignment, to));
@@ -102,7 +103,7 @@ impl Worker {
 
     fn pack_departure(&self, departure: Departure) -> Assign {
         let Departure { run, context, attachment, mut assignment, holds } = departure;
-        let mut remaining_bytes = MAX_INLINE_BYTES;
+        let mut remaining_bytes = MAX_HANDOVER_INLINE_BYTES;
         for (value, hold) in assignment.values.iter_mut().zip(holds) {
             let Some((hold, is_sent)) = hold else { continue };
             let handle = value.location.handle;
@@ -110,7 +111,7 @@ impl Worker {
                 remaining_bytes -= handle.size;
                 value.bytes = self.read_small_blob(&handle);
             }
-            self.lend_unless_pushed((run, &attachment), value, Some(&hold));
+            self.pin_unless_pushed((run, &attachment), value, Some(&hold));
         }
         Assign { run, owner: attachment.get_owner(), context, assignment }
     }

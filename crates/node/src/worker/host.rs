@@ -295,7 +295,8 @@ impl Host for NodeHost<'_> {
         }
         let local_bytes = match is_large_blob(blob) {
             true => self.read_local_chunk(blob, offset, length_hint)?,
-            false => LocalHost(self.worker).read_blob(blob, offset, length_hint).ok(),
+            false => (self.worker.read_small_input(self.task, blob))
+                .map(|bytes| bytes.slice(bytes.len().min(offset as usize)..)),
         };
         local_bytes.map_or_else(|| self.stream_blob(blob, offset, length_hint), Ok)
     }
@@ -357,16 +358,16 @@ impl Host for NodeHost<'_> {
             let evaluation =
                 self.worker.start_evaluation(self.task, self.continuation, unknown, None);
             let retained = evaluation.clone();
-            let (ticket, start_time) = (self.task.ticket, Instant::now());
+            let (step_id, start_time) = (self.task.step_id, Instant::now());
             let preemption = self.worker.update_worker(|state| {
-                state.queue.set_awaiting(ticket, true);
+                state.queue.set_awaiting(step_id, true);
                 state.executions.begin_await(self.cancellation_group)
             });
             let retention = async { tokio::time::timeout(INSTANCE_RETENTION, retained).await };
             let result =
                 self.block_on(true, preemption.run_until_cancelled_owned(retention)).flatten();
             self.worker.update_worker(|state| {
-                state.queue.set_awaiting(ticket, false);
+                state.queue.set_awaiting(step_id, false);
                 state.executions.end_await(self.cancellation_group, start_time.elapsed());
             });
             let result = match result {

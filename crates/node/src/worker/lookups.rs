@@ -120,7 +120,7 @@ impl Worker {
         if (stop.may_be_final() || matches!(stop, Stop::TimedOut))
             && let Some(divergence) = continuation.divergence.take()
         {
-            state.queue.suspend_step(task.ticket);
+            state.queue.suspend_step(task.step_id);
             let (worker, (key, record)) = (self.clone(), *divergence);
             self.tasks.spawn(async move {
                 worker.fault_log.commit_overrun(key, record).await;
@@ -128,11 +128,25 @@ impl Worker {
             });
             return;
         }
+        // The keys that tail-called a faulted one are faulted too, whoever has computed them.
+        if matches!(stop, Stop::Faulted)
+            && task.mode == ExecutionMode::First
+            && !continuation.tail_calls.is_empty()
+        {
+            state.queue.suspend_step(task.step_id);
+            let callers = continuation.tail_calls.iter().map(|call| call.key);
+            let (worker, chain) = (self.clone(), Vec::from_iter(callers.chain([continuation.key])));
+            self.tasks.spawn(async move {
+                worker.fault_log.fault_callers(chain.into_iter()).await;
+                worker.update_worker(|state| state.stop_step(&task, continuation, stop));
+            });
+            return;
+        }
         let may_hit = task.mode == ExecutionMode::First && task.computation.is_some();
         if !(may_hit && stop.may_be_final()) {
             return state.stop_step(&task, continuation, stop);
         }
-        state.queue.suspend_step(task.ticket);
+        state.queue.suspend_step(task.step_id);
         let worker = self.clone();
         self.tasks.spawn(async move {
             let key = continuation.get_first_key();
@@ -143,7 +157,7 @@ impl Worker {
                 Err(Miss::PaidOutcome) if !continuation.limits.is_unbounded() => {
                     let mut continuation = Box::new(Continuation::new(&task));
                     continuation.lift_limits();
-                    state.queue.resume_step(task.ticket, continuation)
+                    state.queue.resume_step(task.step_id, continuation)
                 }
                 Err(_) => state.stop_step(&task, continuation, stop),
             });
@@ -161,7 +175,7 @@ impl Worker {
         if !continuation.limits.is_unbounded() {
             return self.stop_step(state, task, continuation, Stop::TimedOut);
         }
-        state.queue.suspend_step(task.ticket);
+        state.queue.suspend_step(task.step_id);
         let worker = self.clone();
         self.tasks.spawn(async move {
             let keys = [continuation.key, rules::compute_tail_call_key(&continuation.key)];
@@ -188,7 +202,9 @@ impl Worker {
             Err(_) => {
                 // A late hit still cancels the execution.
                 self.update_worker(|state| {
-                    tasks.iter().for_each(|task| _ = state.queue.handle_lookup(task.ticket, false));
+                    tasks
+                        .iter()
+                        .for_each(|task| _ = state.queue.handle_lookup(task.step_id, false));
                 });
                 reading.await
             }
@@ -199,7 +215,7 @@ impl Worker {
         }
         self.update_worker(|state| {
             for ((task, continuation), hit) in tasks.iter().zip(continuations).zip(hits) {
-                let is_waiting = state.queue.handle_lookup(task.ticket, hit.is_some());
+                let is_waiting = state.queue.handle_lookup(task.step_id, hit.is_some());
                 match hit {
                     Some(hit) if is_waiting => {
                         state.complete_hit((task, self.index), continuation, hit)

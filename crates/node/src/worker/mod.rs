@@ -11,9 +11,9 @@ mod deliveries;
 mod divergence;
 mod execution;
 mod fetching;
+mod gathering;
 mod handover;
 mod host;
-mod lending;
 mod limits;
 mod lookups;
 mod memory;
@@ -22,6 +22,7 @@ mod read_ahead;
 mod recording;
 mod releases;
 mod relocation;
+mod remote_pins;
 mod reporting;
 mod rereads;
 mod running;
@@ -38,14 +39,13 @@ use crate::coordinator::Coordinator;
 use crate::faults::FaultLog;
 use crate::rpc::takeover::{AdoptRun, FindJobRuns};
 use crate::rpc::{
-    Assign, Compile, Deliver, DeliverBulk, EndRun, ReleaseLoans, RequestSteps, SignalLoad,
-    StopSteps,
+    Assign, Compile, Deliver, DeliverBatch, DeliverBulk, EndRun, ForwardValues, ReleasePins,
+    RequestSteps, SignalLoad, StopSteps,
 };
 use crate::services::{Hold, Release, Services};
 pub(crate) use compilation::compute_compile_timeout;
 use execution::Continuation;
 use hashfold_model::{JobId, Map};
-use hashfold_replication::SpeedMonitor;
 use hashfold_scheduler::{self as scheduler, Queue, QueueData, QueueOptions};
 use parking_lot::{Condvar, Mutex};
 use recording::CompletedStep;
@@ -104,6 +104,9 @@ struct State {
     jobs: Map<(JobId, bool), Weak<WorkerJob>>,
     occupancy: Option<capacity::OccupancyCache>,
     executions: running::RunningExecutions,
+    slot_shares: scheduler::SlotShares,
+    /// Of the last `sample_queued_time`, while steps run.
+    last_sample_time: Option<Duration>,
     slot_count: u32,
     /// The most executions of all tenants that run at once.
     max_running_count: u32,
@@ -125,6 +128,8 @@ struct State {
 pub struct WorkerLoad {
     pub slot_count: u32,
     pub busy_slot_count: u32,
+    /// It exceeds `slot_count` while long steps of several tenants run.
+    pub running_step_count: u32,
     pub runnable_step_count: u64,
     pub execution_count: u64,
     pub executing_time: Duration,
@@ -135,6 +140,10 @@ pub struct WorkerLoad {
     pub relocation_count: u64,
     /// The times that this node has read a job's table of the limits of lazy steps.
     pub limits_table_load_count: u64,
+    /// The estimate for the node's descriptions, partitions and assigned steps.
+    pub graph_bytes: u64,
+    /// Submissions that have waited for that memory.
+    pub delayed_submission_count: u64,
 }
 
 /// Executes steps.
@@ -157,8 +166,10 @@ pub struct WorkerParts {
     compilations: compilation_queue::CompilationQueue,
     served_code: compilation::ServedCode,
     trees: tree_cache::TreeCache,
+    reread_budget: Arc<Semaphore>,
     evaluations: single_flight::RunningEvaluations,
     credits: deliveries::Credits,
+    gather_queues: gathering::GatherQueues,
     report_budget: Arc<Semaphore>,
 }
 
@@ -197,6 +208,8 @@ impl Worker {
                 occupancy: None,
                 slot_count: options.slot_count,
                 executions: Default::default(),
+                slot_shares: scheduler::SlotShares::new(options.slot_count),
+                last_sample_time: None,
                 max_running_count: options.count_running_threads(),
                 thread_count: 0,
                 polling_count: 0,
@@ -219,8 +232,10 @@ impl Worker {
             compilations: Default::default(),
             served_code: Default::default(),
             trees: Default::default(),
+            reread_budget: rereads::create_reread_budget(options),
             evaluations: Default::default(),
             credits: Default::default(),
+            gather_queues: Default::default(),
             report_budget: reporting::create_report_budget(options.graph_memory_bytes),
         });
         worker.tasks.spawn(worker.clone().advertise_capacity());
@@ -232,7 +247,7 @@ impl Worker {
 impl State {
     /// `None` while the passing of time alone causes no effect.
     fn get_poll_interval(&self) -> Option<Duration> {
-        let tenant_interval = self.has_waiting_tenant().then_some(sharing::QUANTUM / 2);
+        let tenant_interval = self.has_waiting_class().then_some(sharing::QUANTUM / 2);
         let queue_interval = self.queue.get_poll_interval(self.count_free_slots());
         let stall_interval = (self.executions.iter().len() > 0).then_some(STALL_CHECK_INTERVAL);
         let intervals = [tenant_interval, queue_interval, stall_interval].into_iter().flatten();
@@ -243,17 +258,23 @@ impl State {
 impl Worker {
     fn handle_timer(&self) {
         let is_outlier = self.control.get_slow_nodes().contains(self.index);
+        let weights = self.control.get_tenant_weights();
         self.update_worker(|state| {
+            state.queue.set_weights(weights);
+            state.sample_queued_time();
             state.executions.interrupt_due_executions();
             let lateness =
                 state.next_poll_time.take().map_or(Duration::ZERO, |time| time.elapsed());
-            for (ticket, elapsed) in state.executions.find_stragglers(lateness, is_outlier) {
-                state.queue.offer_copy(ticket, elapsed);
+            for (step_id, elapsed) in state.executions.find_stragglers(lateness, is_outlier) {
+                state.queue.offer_copy(step_id, elapsed);
             }
-            state.busy_tick_count += u32::from(state.executions.iter().len() > 0);
+            if state.executions.iter().len() > 0 {
+                state.busy_tick_count += 1;
+                self.speed.request_host_check();
+            }
             if state.busy_tick_count == BUSY_TICKS_PER_SPEED_CHECK {
                 state.busy_tick_count = 0;
-                self.speed.request_check();
+                self.speed.request_cpu_check();
             }
         });
     }
@@ -263,6 +284,7 @@ impl Worker {
         WorkerLoad {
             slot_count: self.options.slot_count,
             busy_slot_count: state.slot_count - state.count_free_slots(),
+            running_step_count: state.executions.count_occupied_slots(),
             runnable_step_count: state.queue.count_runnable_steps() as u64,
             execution_count: state.execution_count,
             executing_time: state.executing_time,
@@ -270,6 +292,8 @@ impl Worker {
             preemption_count: state.preemption_count,
             relocation_count: state.relocation_count,
             limits_table_load_count: self.coordinator.count_limits_table_loads(),
+            graph_bytes: self.get_graph_bytes(),
+            delayed_submission_count: self.get_delayed_submission_count(),
         }
     }
 
@@ -281,14 +305,22 @@ impl Worker {
         self.register(
             |worker, _, DeliverBulk(message)| async move { worker.handle_delivery(message) },
         );
-        self.register(|worker, _, ReleaseLoans(ids)| async move { worker.loans.end_loans(&ids) });
+        self.register(|worker, _, DeliverBatch(messages)| async move {
+            messages.into_iter().for_each(|message| worker.handle_delivery(message))
+        });
+        self.register(|worker, _, ForwardValues { gatherer, message }| async move {
+            worker.forward_values(gatherer, message).await
+        });
+        self.register(
+            |worker, _, ReleasePins(ids)| async move { worker.remote_pins.end_pins(&ids) },
+        );
         self.register(|worker, from, SignalLoad(signal)| async move {
             worker.update_worker(|state| state.queue.handle_load_signal(from, signal));
         });
         self.register(|worker, from, RequestSteps(request)| async move {
             worker.hand_over_steps(from, &request)
         });
-        self.register(|worker, _, request| worker.lend_values(request));
+        self.register(|worker, _, request| worker.pin_values(request));
         self.register(|worker, _, EndRun { run, epoch }| async move { worker.end_run(run, epoch) });
         self.register(|worker, _, FindJobRuns(job)| async move { worker.find_job_runs(job) });
         self.register(|worker, _, request: AdoptRun| async move { worker.replay_run(request) });
@@ -320,7 +352,9 @@ impl Worker {
 
     /// Wakes whoever has work after a change.
     fn poll_worker(&self, state: &mut State) -> Effects {
+        state.update_slot_shares();
         state.preempt_for_waiting_step();
+        state.preempt_for_heavier_class();
         let queue = state.queue.poll_effects(state.count_free_slots());
         self.wake_slot(state);
         if std::mem::take(&mut state.wakes_recorder) {

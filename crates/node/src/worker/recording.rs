@@ -8,12 +8,12 @@ use crate::services::Hold;
 use futures::future::{FutureExt, OptionFuture, join_all};
 use hashfold_model::{
     Claim, Cost, Evidence, Handle, Hash, JobId, Kind, Location, NodeIndex, NodeList, Origin,
-    Outcome, StepRecord, TenantId, Witness, rules,
+    Outcome, StepRecord, TenantId, Witness, WriteCondition, rules,
 };
-use hashfold_replication::WrittenRecords;
+use hashfold_replication::{WriteBarrier, WrittenRecords};
 use hashfold_scheduler::{
-    Binding, Charge, ExecutionMode, FinishedStep, ProducedValue, RunId, StepReport, StepResult,
-    Ticket,
+    Binding, Charge, ExecutionMode, FinishedStep, OutputDurability, ProducedValue, RunId,
+    RunStepId, StepReport, StepResult,
 };
 use smallvec::smallvec;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -25,7 +25,7 @@ const MAX_LISTED_READER_COUNT: usize = 2;
 const MAX_CALLER_DIAGNOSTIC_COUNT: usize = 64;
 
 pub(super) struct CompletedStep {
-    pub ticket: Ticket,
+    pub step_id: RunStepId,
     binding: Binding,
     /// Set if the run was still provisional when the step finished.
     pub provisional_run: Option<Arc<WorkerRun>>,
@@ -34,6 +34,7 @@ pub(super) struct CompletedStep {
     mode: ExecutionMode,
     /// The job that will return the value, with its tenant.
     recipient: Option<(TenantId, JobId)>,
+    write_condition: Option<WriteCondition>,
     /// Set for a described step whose resolved key is its computation hash.
     origin: Option<Origin>,
     /// Written with the execution, which spares the coordinator a write to three replicas. It is
@@ -85,7 +86,7 @@ impl CompletedStep {
         let mut completed = Self::new((task, source.0), continuation, outcome, source, Some(cost));
         completed.claim = context.block_statements.filter(|_| is_claimable).map(|blocks| Claim {
             tenant: context.tenant,
-            statement: blocks.select_statement(task.ticket.step),
+            statement: blocks.select_statement(task.step_id.step),
         });
         (completed.run_marker, completed.finished.was_executed) = (run_marker, true);
         (completed.finished.witness, completed.last_witness) = (Some(witness), Some(last_witness));
@@ -113,12 +114,13 @@ impl CompletedStep {
         let is_described = context.is_described() && task.computation.is_none();
         let key_prefix = continuation.get_first_key().get_prefix();
         Self {
-            ticket: task.ticket,
+            step_id: task.step_id,
             binding: task.binding,
             provisional_run: (!task.run.confirmation.initialized()).then(|| task.run.clone()),
             may_stop_run: outcome.get_value().is_none() || context.budget.is_some(),
             mode: task.mode,
             recipient: task.is_returned.then_some((context.tenant, context.job)),
+            write_condition: context.write_condition,
             origin: is_described.then_some(Origin::new(context.tenant, context.job, true)),
             claim: None,
             tenant_marker: context.create_tenant_marker(),
@@ -145,7 +147,7 @@ impl CompletedStep {
                 hit_witness: None,
                 is_unchecked_hit: false,
                 is_check: matches!(task.mode, ExecutionMode::Check { .. }),
-                is_durable: false,
+                durability: OutputDurability::Cached,
                 charges: continuation.charges.into(),
                 diagnostic: String::new(),
             },
@@ -235,7 +237,7 @@ impl CompletedStep {
         if self.claim.is_some()
             && let Some(Cost { execution: Some(execution), .. }) = self.costs.last
         {
-            let (key, step) = (self.key, self.ticket.step);
+            let (key, step) = (self.key, self.step_id.step);
             self.finished.charges.push(Charge::ClaimedReduction { key, execution, step });
             return self.finished;
         }
@@ -262,14 +264,14 @@ impl State {
         (is_local, hold): (bool, Option<Hold>),
         duration: Option<Duration>,
     ) {
-        let (ticket, finished) = (completed.ticket, &mut completed.finished);
+        let (step_id, finished) = (completed.step_id, &mut completed.finished);
         let handle = finished.outcome.get_value();
         let value = handle.map(|handle| ProducedValue {
             location: Location { handle, holders: finished.holders.clone() },
             arrival: Arrival { is_local, hold: hold.clone() },
             duration,
         });
-        let completion = self.queue.finish_step(ticket, finished.key_prefix, value);
+        let completion = self.queue.finish_step(step_id, finished.key_prefix, value);
         if let Some(hold) = hold.filter(|hold| completion.is_transient && hold.is_pin()) {
             hold.allow_discarding();
         }
@@ -280,11 +282,15 @@ impl State {
         {
             finished.holders.extend(readers);
         }
-        if let Some(run) = self.queue.find_attachment(ticket.run)
+        let run = self.queue.find_attachment(step_id.run);
+        if let Some((run, handle)) = run.zip(handle) {
+            run.result_bytes.fetch_add(handle.size, std::sync::atomic::Ordering::Relaxed);
+        }
+        if let Some(run) = run
             && run.context.allows_takeover()
             && completed.mode == ExecutionMode::First
         {
-            run.report_log.lock().recording_steps.insert(ticket.step, completed.binding);
+            run.report_log.lock().recording_steps.insert(step_id.step, completed.binding);
         }
         self.add_to_batch(completed);
     }
@@ -292,13 +298,16 @@ impl State {
 
 impl Worker {
     /// Saves the coordinator a round of syncs after the report. A large output would delay the
-    /// batch, so it is left to the coordinator. Returns the indexes of the steps that are durable.
+    /// batch, so it is left to the coordinator. Returns the indexes of the steps that it has persisted.
     async fn persist_small_outputs(
         &self,
         steps: &[CompletedStep],
         confirmation: impl Future<Output = bool> + Clone,
-    ) -> Vec<usize> {
-        let mut batches: BTreeMap<(TenantId, JobId), (Vec<usize>, Vec<Location>)> = BTreeMap::new();
+    ) -> Vec<(usize, OutputDurability)> {
+        let mut batches: BTreeMap<_, (Vec<usize>, Vec<Location>)> = BTreeMap::new();
+        let is_expected =
+            steps.iter().any(|step| step.recipient.and(step.write_condition).is_some());
+        let own_condition = is_expected.then(|| self.read_write_condition());
         for (index, step) in steps.iter().enumerate() {
             if let (Some(recipient), Outcome::Value(handle)) =
                 (step.recipient, step.finished.outcome)
@@ -306,20 +315,30 @@ impl Worker {
                 && handle.size <= SMALL_OUTPUT_BYTES
                 && step.finished.holders.first() == Some(&self.index)
             {
-                let (indexes, locations) = batches.entry(recipient).or_default();
+                let is_conditional = is_expected && step.write_condition == own_condition;
+                let (indexes, locations) = batches.entry((recipient, is_conditional)).or_default();
                 indexes.push(index);
                 locations.push(Location { handle, holders: [self.index][..].into() });
             }
         }
         let confirmation = &confirmation;
-        let persist_batch = |((tenant, job), (indexes, locations)): (_, (Vec<usize>, _))| async move {
+        let persist_batch = |(((tenant, job), is_conditional), (indexes, locations)): (
+            _,
+            (Vec<usize>, _),
+        )| async move {
+            let (barrier, durability) = match is_conditional {
+                true => (WriteBarrier::Omitted, OutputDurability::Conditional),
+                false => (WriteBarrier::Immediate, OutputDurability::Durable),
+            };
             let grant = self.read_fencing_token(tenant, job).create_root_grant();
-            let results =
-                self.replication.persist_objects_if(grant, locations, confirmation.clone()).await;
+            let results = self
+                .replication
+                .persist_objects_if(grant, locations, confirmation.clone(), barrier)
+                .await;
             indexes
                 .into_iter()
                 .zip(results)
-                .filter_map(|(index, result)| result.ok().map(|()| index))
+                .filter_map(move |(index, result)| result.ok().map(|()| (index, durability)))
         };
         join_all(batches.into_iter().map(persist_batch)).await.into_iter().flatten().collect()
     }
@@ -350,12 +369,14 @@ impl Worker {
             self.coordinator.write_through_group(create_records).await
         };
         let persist_outputs = self.persist_small_outputs(&steps, confirmation.clone());
-        let ((WrittenRecords { records, .. }, displaced_indexes), durable_indexes) =
+        let ((WrittenRecords { records, .. }, displaced_indexes), persisted_outputs) =
             tokio::join!(biased; write_execution_records, persist_outputs);
         if !confirmation.await {
             return Vec::new();
         }
-        durable_indexes.into_iter().for_each(|index| steps[index].finished.is_durable = true);
+        for (index, durability) in persisted_outputs {
+            steps[index].finished.durability = durability;
+        }
         let mut is_displaced = vec![false; records.len()];
         displaced_indexes.into_iter().for_each(|index| is_displaced[index] = true);
         let mut records = records.into_iter().zip(is_displaced);
@@ -384,14 +405,14 @@ impl Worker {
         }
 
         let create_report = |(step, has_conflict): (CompletedStep, bool)| {
-            let CompletedStep { ticket, binding, .. } = step;
+            let CompletedStep { step_id, binding, .. } = step;
             // The coordinator compares a check's outcome itself, and may need it to find a suspect.
             let result = if has_conflict && !matches!(step.mode, ExecutionMode::Check { .. }) {
                 StepResult::Faulted
             } else {
                 StepResult::Finished(step.into_finished_step())
             };
-            (ticket.run, StepReport { step: ticket.step, binding, result })
+            (step_id.run, StepReport { step: step_id.step, binding, result })
         };
         steps.into_iter().zip(conflicts).map(create_report).collect()
     }

@@ -1,14 +1,14 @@
 //! Tells other nodes that this node has dropped the holds of their values.
 
 use super::Worker;
-use crate::rpc::{EndRun, ReleaseLoans};
+use crate::rpc::{EndRun, ReleasePins};
 use crate::services::Release;
 use hashfold_model::NodeIndex;
-use hashfold_scheduler::{Loan, RunId};
+use hashfold_scheduler::{RemotePin, RunId};
 use std::{collections::BTreeMap, time::Duration};
 use tokio::sync::mpsc;
 
-/// Nothing waits for a release, so releases are collected. More nodes mean more lenders, and so
+/// Nothing waits for a release, so releases are collected. More nodes mean more holders, and so
 /// fewer releases for each message.
 const RELEASE_DELAY_PER_NODE: Duration = Duration::from_millis(1);
 const MIN_RELEASE_DELAY: Duration = Duration::from_millis(25);
@@ -21,9 +21,9 @@ impl Worker {
             let mut messages: BTreeMap<NodeIndex, Vec<(RunId, u64)>> = BTreeMap::new();
             for release in releases.drain(..) {
                 match release {
-                    Release::Loan(run, Loan { lender, partition, id }) => {
+                    Release::RemotePin(run, RemotePin { holder, partition, id }) => {
                         messages
-                            .entry(lender)
+                            .entry(holder)
                             .or_default()
                             .push((run.with_partition(partition), id));
                     }
@@ -33,8 +33,8 @@ impl Worker {
                     }
                 }
             }
-            for (lender, loans) in messages {
-                self.transport.send(lender, ReleaseLoans(loans));
+            for (holder, remote_pins) in messages {
+                self.transport.send(holder, ReleasePins(remote_pins));
             }
             let delay = RELEASE_DELAY_PER_NODE * self.view.borrow().members().len() as u32;
             tokio::time::sleep(delay.clamp(MIN_RELEASE_DELAY, MAX_RELEASE_DELAY)).await;

@@ -66,7 +66,7 @@ impl Worker {
         let count = steps.len() as u32;
         let (Some(run), Some(mut status)) = ({
             let mut state = self.state.lock();
-            (state.queue.find_attachment(id).cloned(), state.get_status(id))
+            (state.queue.find_attachment(id).cloned(), self.get_run_status(&mut state, id))
         }) else {
             return;
         };

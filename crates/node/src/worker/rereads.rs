@@ -1,20 +1,44 @@
-//! Keeps a large local input in memory from its first reader to its last, so that it is read and
+//! Keeps a local input in memory from its first reader to its last, so that it is read and
 //! verified once.
 
 use super::{Task, Worker};
+use crate::options::NodeOptions;
+use bytes::Bytes;
 use hashfold_model::{Handle, Hash, Map};
 use hashfold_store::{CacheReservation, ChunkTier};
 use parking_lot::Mutex;
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// Beyond this, blobs would take pages that the node has never touched, which costs more than a
 /// second read from the page cache (journal/data-path.md).
 const PAGE_CACHE_BYTES_PER_SLOT: u64 = 128 << 20;
 
-/// The reserved blobs of one job, each with the number of its readers that have not started.
+/// Small blobs are kept beside the memory cache, in at most this fraction of its size.
+const SMALL_BLOB_CACHE_DIVISOR: u64 = 16;
+const SMALL_BLOB_BYTES_PER_SLOT: u64 = 32 << 20;
+const SMALL_BLOB_OVERHEAD_BYTES: u32 = 256;
+
+/// The kept blobs of one job, each with the number of its readers that have not started.
 #[derive(Default)]
-pub(super) struct Rereads(Mutex<Map<Hash, (Arc<CacheReservation>, u32)>>);
+pub(super) struct Rereads {
+    large_blobs: Mutex<Map<Hash, (Arc<CacheReservation>, u32)>>,
+    small_blobs: Mutex<Map<Hash, (Bytes, OwnedSemaphorePermit, u32)>>,
+}
+
+/// Has a permit for each byte of the small blobs that all jobs may keep.
+pub(super) fn create_reread_budget(options: &NodeOptions) -> Arc<Semaphore> {
+    let budget_bytes = (u64::from(options.slot_count) * SMALL_BLOB_BYTES_PER_SLOT)
+        .min(options.memory_cache_bytes / SMALL_BLOB_CACHE_DIVISOR);
+    Semaphore::new(budget_bytes as usize).into()
+}
+
+/// The unfinished readers of `blob` on this node, and whether it has many readers in the graph.
+fn count_readers(task: &Task, blob: &Handle) -> (u32, bool) {
+    let reread = task.reread_blobs.iter().find(|(hash, ..)| *hash == blob.hash);
+    reread.map_or((1, false), |entry| (entry.1, entry.2))
+}
 
 /// How one execution reads a blob.
 #[derive(Default)]
@@ -27,11 +51,35 @@ pub(super) struct ReadPolicy {
 }
 
 impl Worker {
+    /// The whole of a `blob` of one chunk. After a disk error it is `None`, and another node supplies it.
+    pub(super) fn read_small_input(&self, task: &Task, blob: &Handle) -> Option<Bytes> {
+        let (reader_count, rereads) = (count_readers(task, blob).0, &task.run.job.rereads);
+        if let Entry::Occupied(mut entry) = rereads.small_blobs.lock().entry(blob.hash) {
+            let (bytes, _, waiting_count) = entry.get_mut();
+            // A reader may have moved to another node.
+            *waiting_count = reader_count.min(*waiting_count) - 1;
+            return Some(if *waiting_count == 0 { entry.remove().0 } else { bytes.clone() });
+        }
+        let bytes = self.store.read_object(&blob.hash).ok()??.bytes().clone();
+        let weight = bytes.len() as u32 + SMALL_BLOB_OVERHEAD_BYTES;
+        if reader_count > 1
+            && let Ok(permit) = self.reread_budget.clone().try_acquire_many_owned(weight)
+        {
+            // Another reader may have read it at the same time.
+            let mut blobs = rereads.small_blobs.lock();
+            let entry = blobs.entry(blob.hash).or_insert((bytes.clone(), permit, reader_count));
+            entry.2 -= 1;
+            if entry.2 == 0 {
+                blobs.remove(&blob.hash);
+            }
+        }
+        Some(bytes)
+    }
+
     /// Counts `task` as a reader of `blob`, which it first reads at `chunk_index`.
     pub(super) fn start_reading(&self, task: &Task, blob: &Handle, chunk_index: u64) -> ReadPolicy {
-        let reread = task.reread_blobs.iter().find(|(hash, ..)| *hash == blob.hash);
-        let (reader_count, is_shared) = reread.map_or((1, false), |entry| (entry.1, entry.2));
-        let rereads = &task.run.job.rereads.0;
+        let (reader_count, is_shared) = count_readers(task, blob);
+        let rereads = &task.run.job.rereads.large_blobs;
         if let Entry::Occupied(mut entry) = rereads.lock().entry(blob.hash) {
             let (reservation, waiting_count) = entry.get_mut();
             // A reader may have moved to another node.

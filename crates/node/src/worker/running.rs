@@ -9,8 +9,8 @@ use super::lookups::Hit;
 use super::sharing::MIN_PROTECTED_TIME;
 use super::stalls::Stalls;
 use super::{Task, Worker, WorkerRun};
-use hashfold_model::{Limits, Map, TenantId};
-use hashfold_scheduler::{Binding, RunId, Ticket, WorkerStatus};
+use hashfold_model::{JobId, Limits, Map, TenantId};
+use hashfold_scheduler::{Binding, JobClass, RunId, RunStepId, WorkerStatus};
 use std::{sync::Arc, time::Duration};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
@@ -63,12 +63,14 @@ impl History {
 pub(super) struct RunningExecution {
     /// A later execution has a higher one.
     pub cancellation_group: u64,
-    ticket: Ticket,
+    step_id: RunStepId,
     binding: Binding,
     run: Arc<WorkerRun>,
     /// A sampled check that has awaited nothing. Repeating awaits would create steps that preempt
     /// other checks in turn, without end.
     pub is_expendable: bool,
+    /// No client waits for it.
+    pub is_background: bool,
     /// Moved later by each wait for memory.
     pub start_time: Instant,
     /// The time for which it has waited for data or thunks, apart from a current wait of any kind.
@@ -91,6 +93,14 @@ impl RunningExecution {
         self.run.context.tenant
     }
 
+    pub fn get_class(&self) -> JobClass {
+        self.run.context.get_class()
+    }
+
+    pub fn get_job(&self) -> JobId {
+        self.run.context.job
+    }
+
     pub fn is_interrupted(&self) -> bool {
         self.interruption.is_some() || self.run.cancellation.is_cancelled()
     }
@@ -110,8 +120,8 @@ pub(super) struct RunningExecutions {
     entries: Vec<RunningExecution>,
     blocked_count: u32,
     resuming_count: u32,
-    /// The slots of each tenant that occupies any.
-    slot_counts: Map<TenantId, u32>,
+    /// The slots of each class that occupies any.
+    slot_counts: Map<JobClass, u32>,
     next_cancellation_group: u64,
     /// The groups that the engine has yet to be told to cancel.
     cancellations: Vec<u64>,
@@ -125,10 +135,11 @@ impl RunningExecutions {
         self.next_cancellation_group += 1;
         self.entries.push(RunningExecution {
             cancellation_group: self.next_cancellation_group,
-            ticket: task.ticket,
+            step_id: task.step_id,
             binding: task.binding,
             run: task.run.clone(),
             is_expendable: task.mode.is_background() && task.continuation.is_none(),
+            is_background: task.mode.is_background() || task.run.context.is_background,
             start_time: Instant::now(),
             blocked_time: Duration::ZERO,
             blocked_since: None,
@@ -141,34 +152,34 @@ impl RunningExecutions {
             interruption: None,
             await_cancellation: None,
         });
-        self.count_phase(task.run.context.tenant, Phase::Running, 1);
+        self.count_phase(task.run.context.get_class(), Phase::Running, 1);
         self.next_cancellation_group
     }
 
     pub fn remove(&mut self, cancellation_group: u64) -> (Option<Interruption>, History) {
         let entry = self.entries.swap_remove(self.find_index(cancellation_group));
-        self.count_phase(entry.get_tenant(), entry.phase, -1);
+        self.count_phase(entry.get_class(), entry.phase, -1);
         (entry.interruption, entry.history)
     }
 
     pub fn set_phase(&mut self, cancellation_group: u64, phase: Phase) {
         let entry = self.get_mut(cancellation_group);
-        let (tenant, previous) = (entry.get_tenant(), std::mem::replace(&mut entry.phase, phase));
-        self.count_phase(tenant, phase, 1);
-        self.count_phase(tenant, previous, -1);
+        let (class, previous) = (entry.get_class(), std::mem::replace(&mut entry.phase, phase));
+        self.count_phase(class, phase, 1);
+        self.count_phase(class, previous, -1);
     }
 
-    fn count_phase(&mut self, tenant: TenantId, phase: Phase, change: i32) {
+    fn count_phase(&mut self, class: JobClass, phase: Phase, change: i32) {
         let add = |count: &mut u32| *count = count.strict_add_signed(change);
         match phase {
             Phase::Blocked => return add(&mut self.blocked_count),
             Phase::Resuming => add(&mut self.resuming_count),
             Phase::Running | Phase::AwaitingMemory { .. } => {}
         }
-        let slot_count = self.slot_counts.entry(tenant).or_default();
+        let slot_count = self.slot_counts.entry(class).or_default();
         add(slot_count);
         if *slot_count == 0 {
-            self.slot_counts.remove(&tenant);
+            self.slot_counts.remove(&class);
         }
     }
 
@@ -202,8 +213,13 @@ impl RunningExecutions {
         self.entries.len() as u32 - self.blocked_count
     }
 
-    pub fn count_tenant_slots(&self, tenant: TenantId) -> u32 {
-        self.slot_counts.get(&tenant).copied().unwrap_or(0)
+    pub fn count_class_slots(&self, class: JobClass) -> u32 {
+        self.slot_counts.get(&class).copied().unwrap_or(0)
+    }
+
+    /// The classes that occupy a slot.
+    pub fn iterate_classes(&self) -> impl Iterator<Item = JobClass> + '_ {
+        self.slot_counts.keys().copied()
     }
 
     pub fn set_blocked(&mut self, cancellation_group: u64, is_blocked: bool) {
@@ -217,7 +233,7 @@ impl RunningExecutions {
 
     /// Adds the run's executions that have not ended to its `status`.
     pub fn add_running_time(&self, run: RunId, status: &mut WorkerStatus) {
-        for entry in self.entries.iter().filter(|entry| entry.ticket.run == run) {
+        for entry in self.entries.iter().filter(|entry| entry.step_id.run == run) {
             let elapsed = entry.blocked_since.unwrap_or_else(Instant::now) - entry.start_time;
             status.executing_us += elapsed.saturating_sub(entry.blocked_time).as_micros() as u64;
             status.running_count += u32::from(entry.blocked_since.is_none());
@@ -253,7 +269,7 @@ impl RunningExecutions {
 
     /// Does nothing if `task` is not executing.
     pub fn interrupt_step(&mut self, task: &Task, interruption: Interruption) {
-        let is_task = |e: &RunningExecution| e.ticket == task.ticket && e.binding == task.binding;
+        let is_task = |e: &RunningExecution| e.step_id == task.step_id && e.binding == task.binding;
         if let Some(index) = self.entries.iter().position(is_task) {
             self.interrupt(index, interruption);
         }
@@ -286,7 +302,7 @@ impl RunningExecutions {
         &mut self,
         lateness: Duration,
         is_outlier: bool,
-    ) -> Vec<(Ticket, Duration)> {
+    ) -> Vec<(RunStepId, Duration)> {
         let find_straggler = |entry: &mut RunningExecution| {
             if entry.await_cancellation.is_some()
                 || matches!(entry.phase, Phase::AwaitingMemory { .. })
@@ -296,7 +312,7 @@ impl RunningExecutions {
             }
             entry.stalls.measure_stall(lateness);
             let elapsed = entry.start_time.elapsed();
-            entry.stalls.is_straggler(elapsed, is_outlier).then_some((entry.ticket, elapsed))
+            entry.stalls.is_straggler(elapsed, is_outlier).then_some((entry.step_id, elapsed))
         };
         self.entries.iter_mut().filter_map(find_straggler).collect()
     }

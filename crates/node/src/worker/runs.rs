@@ -5,10 +5,11 @@ use super::takeover::Ownership;
 use super::{State, Worker};
 use crate::coordinator::ThunkCache;
 use crate::rpc::{Assign, CALL_TIMEOUT, FindEndedRuns};
+use crate::services::{AssignedMemory, QUEUED_APPLICATION_BYTES};
 use hashfold_model::DiskId;
 use hashfold_replication::TransferMeter;
 use hashfold_scheduler::{
-    Epoch, LazyLimits, Payer, Refusal, RunContext, RunId, RunOwner, Ticket, WorkerStatus,
+    Epoch, LazyLimits, Payer, Refusal, RunContext, RunId, RunOwner, RunStepId, WorkerStatus,
 };
 use hashfold_transport::watch;
 use parking_lot::Mutex;
@@ -40,6 +41,10 @@ pub(crate) struct WorkerRun {
     /// Bytes that other nodes received for thunks that this run's steps awaited.
     pub(super) nested_bytes: AtomicU64,
     pub(super) job: Arc<WorkerJob>,
+    /// A step's entry in the run's table of values, and its report, outlast it.
+    queue_memory: AssignedMemory,
+    /// The sizes of the values that the run's steps have yielded here.
+    pub(super) result_bytes: AtomicU64,
     _packing_pause: hashfold_archive::PauseGuard,
 }
 
@@ -65,8 +70,8 @@ impl WorkerRun {
         })
     }
 
-    pub(super) fn create_payer(&self, ticket: Ticket) -> Payer {
-        Payer { ticket, owner: self.get_owner().node }
+    pub(super) fn create_payer(&self, step_id: RunStepId) -> Payer {
+        Payer { step_id, owner: self.get_owner().node }
     }
 
     /// Returns false if the run ends unconfirmed, and its job may never have started.
@@ -103,6 +108,15 @@ impl State {
 }
 
 impl Worker {
+    pub(super) fn get_run_status(&self, state: &mut State, id: RunId) -> Option<WorkerStatus> {
+        let (status, run) = (state.get_status(id)?, state.queue.find_attachment(id)?);
+        // Every value stays live until the run's last assignment, and must not fill the disk.
+        let has_small_values =
+            run.result_bytes.load(Ordering::Relaxed) < self.options.memory_cache_bytes / 4;
+        let is_full = run.context.is_described() && has_small_values && self.is_graph_memory_full();
+        Some(WorkerStatus { is_full, ..status })
+    }
+
     pub(super) fn handle_assignment(&self, request: Assign) -> Result<WorkerStatus, Refusal> {
         // A cut-off node stays up if others need its replicas, but cannot write step records.
         if self.options.slot_count == 0 || self.control.is_cut_off() {
@@ -130,11 +144,13 @@ impl Worker {
 
     pub(super) fn take_assignment(&self, request: Assign) -> Option<WorkerStatus> {
         let Assign { run: id, owner, ref context, mut assignment } = request;
-        self.connect_to_consumers(&assignment.steps);
+        self.connect_to_consumers(&assignment.steps, &context.gatherers);
         let (arrivals, byte_count) = self.accept_values(id, &mut assignment.values);
         let (is_provisional, is_handover) =
             (assignment.is_provisional, assignment.has_more_steps.is_none());
         let placement_log_index = self.control.get_placement_log_index();
+        // The memory of awaits includes their steps.
+        let step_count = if context.is_described() { assignment.steps.len() as u64 } else { 0 };
         self.update_worker(|state| {
             if let Some(known) = state.queue.find_attachment(id).map(|run| *run.ownership.borrow())
                 && (known.owner != owner || known.is_orphaned && !is_handover)
@@ -162,9 +178,15 @@ impl Worker {
                     meter: TransferMeter::default(),
                     nested_bytes: AtomicU64::new(0),
                     job,
+                    queue_memory: self.count_assigned_memory(0),
+                    result_bytes: AtomicU64::new(0),
                     _packing_pause: self.archive.pause_background_packing(),
                 })
             });
+            queue
+                .find_attachment(id)?
+                .queue_memory
+                .add_bytes(QUEUED_APPLICATION_BYTES * step_count);
             if is_handover {
                 queue.add_transferred_bytes(id, byte_count);
             } else if context.is_resumed && context.allows_takeover() {
@@ -177,7 +199,7 @@ impl Worker {
             if !is_provisional {
                 queue.get_status(id)?.1.confirmation.set(()).ok();
             }
-            state.get_status(id)
+            self.get_run_status(state, id)
         })
     }
 
@@ -187,7 +209,7 @@ impl Worker {
             (state.get_owner(id).epoch <= max_epoch).then(|| state.remove_run(id))
         };
         if self.update_worker(remove_run).is_some() {
-            self.loans.end_run(id);
+            self.remote_pins.end_run(id);
         }
     }
 

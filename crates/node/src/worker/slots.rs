@@ -1,4 +1,4 @@
-//! The threads that execute steps. At most `slot_count` of them run steps of one tenant at once.
+//! The threads that execute steps. At most `slot_count` of them run steps of one class of jobs at once.
 
 use super::execution::{Attempt, Ending};
 use super::running::Phase;
@@ -72,7 +72,7 @@ impl Worker {
     pub(super) fn wake_slot(&self, state: &mut State) {
         let mut resuming = state.executions.iter().filter(|entry| entry.phase == Phase::Resuming);
         if state.executions.resuming_count() > 0
-            && resuming.any(|entry| state.can_resume(entry.get_tenant()))
+            && resuming.any(|entry| state.can_resume(entry.get_class()))
         {
             self.slot_available.notify_all();
         }
@@ -101,8 +101,8 @@ impl Worker {
         self.advance_clock(state);
         let (interruption, history) = state.executions.remove(group);
         attempt.continuation.history = history;
-        let (step, duration_us) = (task.ticket.step, attempt.executing.as_micros() as u64);
-        let (partition, input_count) = (task.ticket.run.partition, task.values.len());
+        let (step, duration_us) = (task.step_id.step, attempt.executing.as_micros() as u64);
+        let (partition, input_count) = (task.step_id.run.partition, task.values.len());
         tracing::trace!(target: "execution", step, duration_us, partition, input_count);
         if history.memory_bytes > 0 {
             self.memory_available.notify_all();
@@ -236,7 +236,7 @@ impl Worker {
             // An interrupted execution only releases its instance, which another may be waiting for.
             while let entry = state.executions.get(group)
                 && !entry.is_interrupted()
-                && !state.can_resume(entry.get_tenant())
+                && !state.can_resume(entry.get_class())
             {
                 self.slot_available.wait_for(&mut state, QUANTUM);
             }

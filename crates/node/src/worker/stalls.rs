@@ -40,6 +40,11 @@ impl Stalls {
         self.time += stall;
     }
 
+    /// The work that a preemption of the execution, which started `elapsed` ago, would lose.
+    pub fn compute_progress(&self, elapsed: Duration) -> Duration {
+        elapsed.saturating_sub(self.time)
+    }
+
     /// Ignores the time until the next check, in which a copy would wait as well.
     pub fn skip_interval(&mut self) {
         self.previous_reading = None;

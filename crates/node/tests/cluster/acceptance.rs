@@ -4,8 +4,8 @@ use crate::harness::{Cluster, TENANT, create_step, parse_graph};
 use crate::restoration::{count_readable_objects, sum_method_bytes};
 use hashfold_archive::find_output_epoch;
 use hashfold_control::JobEntry;
-use hashfold_model::{Answer, Hash, JobId, NodeIndex, Object};
-use hashfold_node::{JobOptions, NodeOptions};
+use hashfold_model::{Answer, Hash, JobId, MAX_VOTERS_WITHOUT_PACKS, NodeIndex, Object};
+use hashfold_node::{JobError, JobOptions, NodeOptions};
 use serde_json::Value;
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
@@ -48,19 +48,44 @@ fn has_output_coverage(entry: &JobEntry) -> bool {
     find_output_epoch(entry.coverage.as_ref().unwrap()).is_some()
 }
 
-/// Destroys the largest minority, beginning with the holders of the report and the coordinator, and
-/// then reads every output.
+#[derive(Clone, Copy)]
+enum LossOrder {
+    /// The coordinator caches the report, so only its loss makes a reader decode or rebuild that.
+    CoordinatorFirst,
+    /// The holders of the report or description come first, and the coordinator survives if it can.
+    HoldersFirst,
+}
+
 async fn check_outputs_after_minority_loss(
     cluster: &mut Cluster,
     entry: &JobEntry,
     lines: &[Value],
 ) {
+    check_outputs_after_loss(cluster, entry, lines, LossOrder::CoordinatorFirst).await;
+}
+
+/// Destroys the largest minority in `order`, and every copy of the report or description. Then
+/// reads every output.
+async fn check_outputs_after_loss(
+    cluster: &mut Cluster,
+    entry: &JobEntry,
+    lines: &[Value],
+    order: LossOrder,
+) {
     let attachment = entry.end.as_ref().map_or(&entry.spec.description, |end| &end.report);
     let hash = attachment.find_stored_hash().unwrap();
     let mut nodes: Vec<NodeIndex> = cluster.nodes.keys().copied().collect();
-    nodes.sort_by_key(|n| (!cluster.nodes[n].store().is_durable(&hash), *n != entry.coordinator));
+    nodes.sort_by_key(|node| {
+        let is_holder = cluster.nodes[node].store().is_durable(&hash);
+        match order {
+            LossOrder::CoordinatorFirst => (*node != entry.coordinator, !is_holder),
+            LossOrder::HoldersFirst => (!is_holder, *node == entry.coordinator),
+        }
+    });
     nodes[..(nodes.len() - 1) / 2].iter().for_each(|node| cluster.destroy_node(*node));
-    for node in cluster.nodes.values().filter(|node| !node.store().is_durable(&hash)) {
+    // Without packs, a minority is two nodes, and the third replica remains.
+    let has_packs = nodes.len() > MAX_VOTERS_WITHOUT_PACKS;
+    for node in cluster.nodes.values().filter(|node| has_packs || !node.store().is_durable(&hash)) {
         node.store().remove_objects(&[hash]).unwrap();
     }
     let waiting = async {
@@ -113,6 +138,16 @@ async fn a_long_job_packs_its_inputs_and_finishes_after_the_loss_of_a_minority()
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_job_survives_the_loss_of_the_holders_of_its_report_or_description() {
+    for (node_count, command) in [(5, "sum"), (7, "sum"), (7, "spin 8000000 sum")] {
+        let mut cluster = Cluster::start_with_options(node_count, lower_packing_threshold).await;
+        let lines = upload_inputs(&mut cluster, command).await;
+        let entry = submit_until_accepted(&mut cluster, &lines).await;
+        check_outputs_after_loss(&mut cluster, &entry, &lines, LossOrder::HoldersFirst).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_short_job_packs_its_inputs_if_its_outputs_are_larger() {
     check_job_with_large_outputs(lower_packing_threshold).await;
 }
@@ -158,14 +193,24 @@ async fn packs_restore_outputs_that_were_removed_and_stored_again_before_their_a
     }
 }
 
+/// The outputs of the command `sum`, with their positions.
+fn list_expected_outputs() -> Vec<(Object, u64)> {
+    let outputs =
+        (0..INPUT_COUNT).map(|index| Object::from_blob((2 * index).to_string().into_bytes()));
+    outputs.map(|output| (output.clone(), output.handle().hash.get_prefix())).collect()
+}
+
+async fn upload_expected_outputs(cluster: &Cluster) -> Vec<Hash> {
+    let uploads = list_expected_outputs();
+    let hashes = Vec::from_iter(uploads.iter().map(|(output, _)| output.handle().hash));
+    cluster.get_gateway().retention.upload_objects(TENANT, uploads).await.unwrap();
+    hashes
+}
+
 async fn check_deletion_during_packing(deletion_delay_ms: u64) {
     let mut cluster = Cluster::start_with_options(7, lower_packing_threshold).await;
     let lines = upload_inputs(&mut cluster, "sum").await;
-    let outputs =
-        (0..INPUT_COUNT).map(|index| Object::from_blob((2 * index).to_string().into_bytes()));
-    let hashes = Vec::from_iter(outputs.clone().map(|output| output.handle().hash));
-    let uploads = Vec::from_iter(outputs.zip(hashes.iter().map(|hash| hash.get_prefix())));
-    cluster.get_gateway().retention.upload_objects(TENANT, uploads.clone()).await.unwrap();
+    let hashes = upload_expected_outputs(&cluster).await;
     let leader_index = cluster.get_gateway().control().get_status().leader.unwrap();
     let coordinator_index = (leader_index + 1) % 7;
     let (leader, coordinator) = (&cluster.nodes[&leader_index], &cluster.nodes[&coordinator_index]);
@@ -181,12 +226,74 @@ async fn check_deletion_during_packing(deletion_delay_ms: u64) {
     cluster.network.block_method(coordinator_index, CONTROL_PACKET);
     leader.retention.delete_uploads(TENANT, hashes.clone(), false, None).await.unwrap();
     assert!(leader.control().read_tombstone(TENANT, hashes[1]).unwrap() > 0);
-    leader.retention.upload_objects(TENANT, uploads).await.unwrap();
+    leader.retention.upload_objects(TENANT, list_expected_outputs()).await.unwrap();
     sleep(Duration::from_millis(100)).await;
     cluster.network.heal();
 
     leader.jobs.wait_until_accepted(TENANT, job).await.unwrap();
     let entry = leader.control().get_job(job).unwrap().unwrap();
+    assert!(has_output_coverage(&entry));
+    check_outputs_after_minority_loss(&mut cluster, &entry, &lines).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_failed_job_without_coverage_is_not_accepted_if_its_report_is_unreadable() {
+    let mut cluster = Cluster::start_with_options(7, lower_packing_threshold).await;
+    let lines = upload_inputs(&mut cluster, "exit 1").await;
+    let job = cluster.submit_graph(&parse_graph(&lines), JobOptions::default()).await;
+    cluster.wait_for_report(job).await;
+    let entry = cluster.get_gateway().control().get_job(job).unwrap().unwrap();
+    assert!(entry.coverage.is_none());
+    let report_hash = entry.end.unwrap().report.find_stored_hash().unwrap();
+    for node in cluster.nodes.values() {
+        node.store().remove_objects(&[report_hash]).unwrap();
+    }
+    let result = cluster.get_gateway().jobs.wait_until_accepted(TENANT, job).await;
+    assert!(matches!(result, Err(JobError::Lost(_) | JobError::Unavailable(_))), "{result:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wait_for_acceptance_covers_a_job_without_requires_acceptance() {
+    for (node_count, has_finished) in [(7, false), (7, true), (5, true)] {
+        let mut cluster = Cluster::start_with_options(node_count, lower_packing_threshold).await;
+        let lines = upload_inputs(&mut cluster, "sum").await;
+        let job = cluster.submit_graph(&parse_graph(&lines), JobOptions::default()).await;
+        if has_finished {
+            assert!(!cluster.wait_for_report(job).await.status.is_accepted);
+        }
+        let gateway = cluster.get_gateway();
+        gateway.jobs.wait_until_accepted(TENANT, job).await.unwrap();
+        assert!(gateway.jobs.get_job_status(TENANT, job).await.unwrap().is_accepted);
+        let entry = gateway.control().get_job(job).unwrap().unwrap();
+        assert!(entry.end.is_some());
+        check_outputs_after_minority_loss(&mut cluster, &entry, &lines).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_partitioned_job_stores_its_outputs_again_if_they_are_removed_before_their_packing() {
+    let mut cluster = Cluster::start_with_options(7, |options| {
+        lower_packing_threshold(options);
+        crate::partitioned_jobs::partition_every_job(options);
+    })
+    .await;
+    let lines = upload_inputs(&mut cluster, "sum").await;
+    let hashes = upload_expected_outputs(&cluster).await;
+    cluster.nodes.keys().for_each(|index| cluster.network.block_method(*index, PACK_OBJECTS));
+    let options = JobOptions { requires_acceptance: true, ..JobOptions::default() };
+    let job = cluster.submit_graph(&parse_graph(&lines), options).await;
+    let gateway = cluster.get_gateway();
+    let get_blocker = async || gateway.jobs.get_job_status(TENANT, job).await.unwrap().waiting_for;
+    while get_blocker().await.as_deref() != Some("the packs of its inputs") {
+        sleep(Duration::from_millis(10)).await;
+    }
+    gateway.retention.delete_uploads(TENANT, hashes.clone(), false, None).await.unwrap();
+    assert!(gateway.control().read_tombstone(TENANT, hashes[1]).unwrap() > 0);
+    cluster.network.heal();
+
+    let accepting = gateway.jobs.wait_until_accepted(TENANT, job);
+    timeout(Duration::from_secs(300), accepting).await.expect("the job is not accepted").unwrap();
+    let entry = gateway.control().get_job(job).unwrap().unwrap();
     assert!(has_output_coverage(&entry));
     check_outputs_after_minority_loss(&mut cluster, &entry, &lines).await;
 }

@@ -2,7 +2,7 @@
 
 use crate::deletion::{count_copies, wait_until};
 use crate::harness::{Cluster, TENANT, create_reduction, create_step, get_error, parse_graph};
-use hashfold_control::{Attachment, Command, Fault, Lookup, Settlement};
+use hashfold_control::{Attachment, Command, Fault, Lookup, RetentionCommand, Settlement};
 use hashfold_model::{
     Claim, Hash, JobId, NodeIndex, Object, PricedExecution, StatementId, StepRecord, TenantId, wire,
 };
@@ -140,7 +140,11 @@ async fn limits_budgets_and_undemanded_steps_do_not_reveal_another_tenants_step(
         let mut transcript = Vec::new();
         for (lines, budget) in &probes {
             let (gateway, graph) = (cluster.get_gateway(), parse_graph(lines));
-            let estimate = gateway.jobs.estimate_job(TENANT, graph.encode().into()).await.unwrap();
+            let estimate = gateway
+                .jobs
+                .estimate_job(TENANT, graph.encode().into(), &Default::default())
+                .await
+                .unwrap();
             let report = run_as(&cluster, TENANT, lines, *budget).await;
             let lookups =
                 gateway.jobs.lookup_results(TENANT, &graph.compute_hashes()).await.unwrap();
@@ -165,8 +169,17 @@ async fn fault_does_not_reveal_a_dependant_of_another_tenant() {
         async |tenant| control.lookup_publications(tenant, &[key, dependant]).await.unwrap();
     assert_eq!(look_up_keys(TENANT).await, [Lookup::Faulted; 2]);
     assert_eq!(look_up_keys(OTHER_TENANT).await, [Lookup::Faulted, Lookup::NotFound]);
-    run_as(&cluster, OTHER_TENANT, &lines, None).await;
-    assert_eq!(look_up_keys(OTHER_TENANT).await, [Lookup::Faulted; 2]);
+    // The dependant inherits the fault, as it would if no tenant had computed it.
+    let report = run_as(&cluster, OTHER_TENANT, &lines, None).await;
+    assert!(matches!(report.outputs[0].status, AnswerStatus::DeterminismFault(_)), "{report:?}");
+    assert_eq!(look_up_keys(OTHER_TENANT).await, [Lookup::Faulted, Lookup::NotFound]);
+    // An unrelated fault has the job reviewed, which discloses the dependant that it named.
+    let fault = Fault { key: Hash([9; 32]), ..Fault::default() };
+    control.propose(Command::Fault(fault)).await.unwrap();
+    crate::invalidation::wait_for_faults(&cluster, |faults| !faults.needs_review()).await;
+    for tenant in [TENANT, OTHER_TENANT] {
+        assert_eq!(look_up_keys(tenant).await, [Lookup::Faulted; 2]);
+    }
 }
 
 /// What `TENANT` observes when it runs the last of `steps`, after a fault of the first.
@@ -177,19 +190,34 @@ async fn probe_faulted_dependant(steps: &[Value], fuel: u64, is_computed: bool) 
     let source_lines = &lines[..=modules.len()];
     let key = run_as(&cluster, TENANT, source_lines, None).await.outputs[0].computation;
     let other_lines = if is_computed { &lines } else { source_lines };
-    let output = run_as(&cluster, OTHER_TENANT, other_lines, None).await.outputs[0].computation;
-    let related_keys = Vec::from_iter(is_computed.then_some(output));
+    run_as(&cluster, OTHER_TENANT, other_lines, None).await;
+    let dependants = steps.iter().zip(parse_graph(other_lines).compute_hashes()).skip(1);
+    let dependants = dependants.filter(|(step, _)| step["name"] != "sibling");
+    let related_keys = dependants.map(|(_, key)| key).collect();
     let tenants = vec![TENANT, OTHER_TENANT];
     let fault = Fault { key, related_keys, tenants, ..Fault::default() };
     gateway.control().propose(Command::Fault(fault)).await.unwrap();
-    crate::doubts::wait_for_faults(&cluster, |faults| !faults.needs_review()).await;
+    crate::invalidation::wait_for_faults(&cluster, |faults| !faults.needs_review()).await;
 
-    lines.last_mut().unwrap()["limits"] = json!({"fuel": fuel});
+    lines[modules.len() + 1..].iter_mut().for_each(|line| line["limits"] = json!({"fuel": fuel}));
     let graph = parse_graph(&lines);
-    let estimate = gateway.jobs.estimate_job(TENANT, graph.encode().into()).await.unwrap();
-    let report = run_as(&cluster, TENANT, &lines, None).await;
-    let lookups = gateway.jobs.lookup_results(TENANT, &graph.compute_hashes()).await.unwrap();
-    format!("{estimate:?} {} {lookups:?}", describe_report(&report))
+    let estimate = gateway
+        .jobs
+        .estimate_job(TENANT, graph.encode().into(), &Default::default())
+        .await
+        .unwrap();
+    let job = run_as(&cluster, TENANT, &lines, None).await.status.job;
+    let observe_job = async || {
+        let report = gateway.jobs.wait_for_report(TENANT, job).await.unwrap();
+        let lookups = gateway.jobs.lookup_results(TENANT, &graph.compute_hashes()).await.unwrap();
+        format!("{} {lookups:?}", describe_report(&report))
+    };
+    let unreviewed = observe_job().await;
+    // An unrelated fault has every job reviewed.
+    let fault = Fault { key: Hash([9; 32]), ..Fault::default() };
+    gateway.control().propose(Command::Fault(fault)).await.unwrap();
+    crate::invalidation::wait_for_faults(&cluster, |faults| !faults.needs_review()).await;
+    format!("{estimate:?} {unreviewed} {}", observe_job().await)
 }
 
 async fn assert_dependant_is_hidden(steps: &[Value], fuel: u64) {
@@ -198,9 +226,7 @@ async fn assert_dependant_is_hidden(steps: &[Value], fuel: u64) {
     assert_eq!(actual, expected, "the job reveals another tenant's step");
 }
 
-/// See `journal/open-bugs/job-reveals-faulted-dependant.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the job reveals another tenant's step")]
 async fn job_does_not_reveal_another_tenants_consumer_of_a_faulted_step() {
     let steps = [
         create_step("source", "toolbox", "sum 1", &[]),
@@ -210,15 +236,43 @@ async fn job_does_not_reveal_another_tenants_consumer_of_a_faulted_step() {
     assert_dependant_is_hidden(&steps, 100_000_000).await;
 }
 
-/// See `journal/open-bugs/job-reveals-faulted-dependant.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the job reveals another tenant's step")]
 async fn job_does_not_reveal_another_tenants_waiter_on_a_faulted_step() {
     let steps = [
         create_step("source", "toolbox", "sum 1", &[]),
         json!({"name": "waiter", "procedure": "recursion", "args": ["try"], "thunks": {"0": "source"}}),
     ];
     assert_dependant_is_hidden(&steps, 1).await;
+    assert_dependant_is_hidden(&steps, 100_000_000).await;
+    let consumer = create_step("consumer", "toolbox", "length", &["waiter"]);
+    assert_dependant_is_hidden(&[&steps[..], &[consumer]].concat(), 1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn job_does_not_reveal_another_tenants_tail_caller_of_a_faulted_step() {
+    let steps = [
+        create_step("source", "recursion", "square 0", &[]),
+        create_step("caller", "recursion", "collect 1", &[]),
+    ];
+    assert_dependant_is_hidden(&steps, 100_000_000).await;
+}
+
+/// The run cannot find the fault from which the related key descends.
+#[tokio::test(start_paused = true)]
+async fn hidden_fault_withholds_the_outcomes_of_its_step_and_its_consumers() {
+    let (cluster, modules) = start_cluster(5).await;
+    let mut lines = create_fan_out(&modules, "", 0..1);
+    let related_keys = vec![parse_graph(&lines).compute_hashes()[1]];
+    lines.push(create_step("consumer", "toolbox", "sum 1", &["0"]));
+    let fault = Fault { key: Hash([9; 32]), related_keys, ..Fault::default() };
+    cluster.get_gateway().control().propose(Command::Fault(fault)).await.unwrap();
+    for _ in 0..2 {
+        let report = run_as(&cluster, TENANT, &lines, None).await;
+        assert!(
+            matches!(report.outputs[0].status, AnswerStatus::DeterminismFault(_)),
+            "{report:?}"
+        );
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -568,6 +622,57 @@ async fn released_inline_description_before_a_loss_leaves_new_steps_charged() {
 #[tokio::test(start_paused = true)]
 async fn removed_description_before_a_loss_leaves_new_steps_charged() {
     assert_exact_bills_after_release_and_loss(1000).await;
+}
+
+/// The expected failure for `journal/open-bugs/earlier-payment-waives-new-steps.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "new steps are waived")]
+async fn payment_of_an_earlier_release_before_a_loss_leaves_new_steps_charged() {
+    let (mut cluster, modules) = start_cluster(7).await;
+    let toolbox = serde_json::from_value::<Hash>(modules[0]["hash"].clone()).unwrap();
+    let mut bill = hashfold_scheduler::Bill::default();
+    let procedure_prefix = toolbox.get_prefix();
+    bill.add_execution(PricedExecution { procedure_prefix, usage: Default::default() });
+    let lines = [&modules[..], &[create_step("slow", "recursion", "await-each 50", &[])]].concat();
+    let job = submit_lines(&cluster, (0, TENANT), &lines, None).await;
+    let mut settlement = Settlement::create_guard(job, 0);
+    settlement.statements = vec![StatementId(1)];
+    settlement.payment.execution_count = 1;
+    settlement.payment.items = wire::encode_versioned(1, &bill.procedures).into();
+    cluster.get_gateway().control().propose(Command::Settle(settlement)).await.unwrap();
+    cluster.wait_for_report(job).await;
+    assert_exact_bills_after_loss(&mut cluster, 0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn sweep_removes_only_the_key_list_of_a_rejected_settlement() {
+    const FINGERPRINT_BYTES: u64 = 6;
+    let mut cluster =
+        Cluster::start_with_options(5, |options| options.sweep_interval = Duration::from_secs(20))
+            .await;
+    let modules = [cluster.upload_module("toolbox").await];
+    let list_key_counts = || {
+        let stores = cluster.nodes.values().map(|node| node.store());
+        let copies = stores.flat_map(|store| store.list_replicas(Hash::default(), 10_000).unwrap());
+        let key_counts = copies.map(|copy| copy.handle.size / FINGERPRINT_BYTES);
+        std::collections::BTreeSet::from_iter(key_counts.filter(|n| [701, 1401].contains(n)))
+    };
+    // The first job stores its key list, and then waits for this removal of one of its outputs.
+    let (control, id) = (cluster.get_gateway().control(), 1 << 32);
+    let hashes = vec![Object::from_blob(b"held".to_vec()).handle().hash];
+    let command = RetentionCommand::BeginRemoval { id, last_epoch: 0, hashes };
+    control.propose(Command::Retention(TENANT, command)).await.unwrap();
+    let mut lines = create_fan_out(&modules, "", 0..1399);
+    lines.push(create_step("held", "toolbox", "echo held", &[]));
+    let job = submit_lines(&cluster, (0, TENANT), &lines, None).await;
+    wait_until("the key list is stored", || list_key_counts().contains(&1401)).await;
+    run_as(&cluster, TENANT, &create_fan_out(&modules, "", 0..699), None).await;
+    let command = RetentionCommand::EndRemoval { id, hashes: Vec::new(), jobs: Vec::new() };
+    control.propose(Command::Retention(TENANT, command)).await.unwrap();
+    assert_eq!(cluster.wait_for_report(job).await.status.totals.execution_count, 701);
+    assert_eq!(list_key_counts(), [701, 1401].into());
+    sleep(Duration::from_secs(100)).await;
+    assert_eq!(list_key_counts(), [701].into());
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,8 +1,8 @@
 //! A check never runs on the node that executed any part of its step, or with that node's code.
 
-use crate::doubts::{disable_checks, look_up_again, wait_for_faults, wait_until};
 use crate::faulty_engine::{set_corruption, start_faulty_cluster};
 use crate::harness::{Cluster, TENANT, create_step, get_error, parse_graph};
+use crate::invalidation::{disable_checks, look_up_again, wait_for_faults, wait_until};
 use crate::recording_engine::RecordingEngine;
 use hashfold_control::{Command, ReviewCommand};
 use hashfold_model::{CodeVariant, NodeIndex, Object};

@@ -1,7 +1,7 @@
 //! A fault reaches the dependants that its own search cannot find, and no failure evades a check.
 
-use crate::doubts::{disable_checks, is_faulted, look_up_again, wait_for_faults};
 use crate::harness::{Cluster, TENANT, create_step, parse_graph};
+use crate::invalidation::{disable_checks, is_faulted, look_up_again, wait_for_faults};
 use hashfold_model::{Evidence, Hash, Object, Outcome, StepRecord, rules};
 use hashfold_node::{AnswerStatus, JobError, JobOptions, Node};
 use hashfold_replication::Effort;
@@ -84,7 +84,10 @@ async fn dependant_whose_edge_is_unreachable_is_never_ok() {
         let lookups = timeout(Duration::from_secs(120), looking_up).await.unwrap();
         let ok_count = lookups.iter().filter(|answer| answer.get_result().is_some()).count();
         assert_eq!(ok_count, 0, "dependence = {dependence}");
-        wait_for_faults(&cluster, |faults| faults.is_sweep_over(&faults.get_doubts())).await;
+        wait_for_faults(&cluster, |faults| {
+            faults.is_sweep_over(&faults.get_invalidation_version())
+        })
+        .await;
         assert_eq!(look_up_again(&cluster, TENANT, &answers[..1]).await, answers[..1]);
     }
 }

@@ -229,6 +229,18 @@ impl Cluster {
         replication.store_objects(tenant, 0, self.objects.clone()).await.unwrap();
     }
 
+    /// The tenant has the objects that were uploaded so far.
+    pub async fn create_tenant(&self, name: &str) -> TenantId {
+        let control = self.get_gateway().control();
+        control
+            .propose(hashfold_control::Command::CreateTenant { name: name.into() })
+            .await
+            .unwrap();
+        let tenant = control.find_tenant(name).unwrap().id;
+        self.grant_objects(tenant).await;
+        tenant
+    }
+
     pub async fn upload_module(&mut self, name: &str) -> Value {
         let path = format!("{}/../../procedures/modules/{name}.wasm", env!("CARGO_MANIFEST_DIR"));
         self.upload_blob(name, std::fs::read(path).unwrap(), 0).await

@@ -14,6 +14,7 @@ const WRITE_RECORDS: u16 = 200;
 const READ_RECORDS: u16 = 201;
 const REPORT_STEPS: u16 = 402;
 const WRITE_FOR_GROUP: u16 = 413;
+const WRITE_FOR_CLUSTER: u16 = 418;
 const DELEGATE_ATTACHMENT: u16 = 411;
 
 async fn create_lines(cluster: &mut Cluster) -> Vec<Value> {
@@ -74,7 +75,7 @@ async fn records_are_written_although_most_neighbors_are_paused() {
 /// Chains of `length` steps whose long names make the description large. Each value is passed twice,
 /// so that it stays cached.
 fn create_chains(length: usize) -> Vec<Value> {
-    let get_name = |chain, index| format!("{chain:064}-{index:064}");
+    let get_name = |chain, index| format!("{index}-{chain:0128}");
     let create_chain = |chain: usize| {
         let first = create_step(&get_name(chain, 0), "toolbox", &format!("sum {chain}"), &[]);
         let create_next = move |index| {
@@ -162,4 +163,38 @@ async fn messages_for_each_step_are_limited_on_100_nodes() {
         messages_per_step < MAX_MESSAGES_PER_STEP,
         "{messages_per_step} messages for each step"
     );
+    assert!(cluster.nodes.values().any(|node| count_method_bytes(node, WRITE_FOR_CLUSTER) > 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn inputs_of_a_wide_step_arrive_through_few_nodes_or_are_sent_again() {
+    const DELIVER: u16 = 401;
+    const FORWARD_VALUES: u16 = 466;
+    const DELIVER_BATCH: u16 = 467;
+    const INPUT_COUNT: u64 = 600;
+    const INPUT_BYTES: u64 = 40_000;
+    let mut cluster = Cluster::start_with_options(16, |options| {
+        options.control.tuning.scale.max_node_count_without_grid = 3;
+        options.control.tuning.scale.workers_per_gatherer = 8;
+    })
+    .await;
+    let module = cluster.upload_module("toolbox").await;
+    let create_lines = |first_seed: u64| {
+        let names = Vec::from_iter((first_seed..first_seed + INPUT_COUNT).map(|n| n.to_string()));
+        let create_leaf = |name: &String| {
+            create_step(name, "toolbox", &format!("generate {INPUT_BYTES} {name}"), &[])
+        };
+        let mut lines = Vec::from_iter(names.iter().map(create_leaf));
+        let inputs = Vec::from_iter(names.iter().map(String::as_str));
+        lines.extend([module.clone(), create_step("total", "toolbox", "checksum", &inputs)]);
+        lines
+    };
+    cluster.run_checked(&create_lines(0)).await;
+    let count_bytes = |method| cluster.nodes.values().map(move |n| count_method_bytes(n, method));
+    assert!(count_bytes(DELIVER_BATCH).max().unwrap() >= INPUT_COUNT * INPUT_BYTES);
+    assert_eq!(count_bytes(FORWARD_VALUES).filter(|bytes| *bytes > 0).count(), 12);
+    assert!(count_bytes(DELIVER).sum::<u64>() < INPUT_BYTES);
+
+    (0..16).for_each(|node| cluster.network.block_method(node, FORWARD_VALUES));
+    cluster.run_checked(&create_lines(INPUT_COUNT)).await;
 }

@@ -1,5 +1,6 @@
 //! Replacing disks by the runbook, and the state of a cluster after it has lost data.
 
+mod failure_domains;
 mod lost_grants;
 mod lost_roots;
 
@@ -162,7 +163,7 @@ async fn removing_three_drained_nodes_at_once_is_no_loss() {
     let control = cluster.get_gateway().control();
     wait_until("five voters", async || control.get_voters().len() == 5).await;
     wait_until_ok_to_stop(&cluster, None).await;
-    assert_eq!(control.get_disk_ledger().unwrap().lost_segments, []);
+    assert_eq!(control.get_loss_registry().unwrap().lost_segments, []);
 }
 
 #[tokio::test(start_paused = true)]
@@ -366,8 +367,8 @@ async fn check_deletion_after_record_loss(waits_for_repair: bool) {
     }
     upload_inputs(&mut cluster, 1).await;
     assert_eq!(delete_input(&cluster).await, expected);
-    let ledger = cluster.get_gateway().control().get_disk_ledger().unwrap();
-    assert!(waits_for_repair || ledger.lost_segments.is_empty(), "the repair ended too early");
+    let registry = cluster.get_gateway().control().get_loss_registry().unwrap();
+    assert!(waits_for_repair || registry.lost_segments.is_empty(), "the repair ended too early");
 }
 
 #[tokio::test(start_paused = true)]
@@ -376,7 +377,7 @@ async fn a_job_keeps_an_input_that_was_uploaded_again_after_its_record_was_lost(
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_job_keeps_an_input_whose_lost_record_the_ledger_does_not_list_yet() {
+async fn a_job_keeps_an_input_whose_lost_record_the_registry_does_not_list_yet() {
     check_deletion_after_record_loss(false).await;
 }
 

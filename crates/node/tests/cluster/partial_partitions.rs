@@ -31,10 +31,14 @@ fn list_down_nodes(cluster: &Cluster) -> Vec<NodeIndex> {
     view.members().iter().filter(|member| !member.is_up).map(|member| member.index).collect()
 }
 
-#[tokio::test(start_paused = true)]
-async fn job_leaves_a_coordinator_that_reaches_only_the_leader() {
+/// Cuts off node 3 once it coordinates a job. Returns the coordinator that has finished the job.
+async fn run_on_cut_off_coordinator(extra_output_count: usize) -> NodeIndex {
     let mut cluster = start_cluster(5).await;
     let mut lines = create_reduction(64, |index| format!("spin 2000000 sum {index}"));
+    let create_output = |index: usize| {
+        create_step(&index.to_string(), "toolbox", &format!("spin 1000000 sum {index}"), &[])
+    };
+    lines.extend((0..extra_output_count).map(create_output));
     lines.push(cluster.upload_module("toolbox").await);
     let (job, description) = (hashfold_model::JobId([1; 16]), parse_graph(&lines).encode());
     let jobs = &cluster.nodes[&3].jobs;
@@ -42,7 +46,18 @@ async fn job_leaves_a_coordinator_that_reaches_only_the_leader() {
     cut_off_follower(&cluster, 3);
     let report = cluster.wait_for_report(job).await;
     cluster.assert_answers(&lines, &report);
-    assert_ne!(report.status.coordinator, 3);
+    report.status.coordinator
+}
+
+/// The writes of so many outputs need read barriers, which the coordinator cannot pass.
+#[tokio::test(start_paused = true)]
+async fn job_leaves_a_coordinator_that_reaches_only_the_leader() {
+    assert_ne!(run_on_cut_off_coordinator(64).await, 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn job_with_one_output_finishes_although_its_coordinator_reaches_only_the_leader() {
+    run_on_cut_off_coordinator(0).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -91,7 +106,7 @@ async fn idle_node_is_down_for_as_long_as_it_reaches_only_the_leader() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn storage_is_reserved_while_its_accountant_reaches_only_the_leader() {
+async fn storage_is_reserved_while_its_quota_coordinator_reaches_only_the_leader() {
     let cluster = start_cluster(5).await;
     cut_off_follower(&cluster, 3);
     sleep(DETECTION_TIME).await;

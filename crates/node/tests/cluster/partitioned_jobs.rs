@@ -3,24 +3,28 @@
 use crate::faulty_engine::{set_corruption, set_refusal, start_faulty_cluster};
 use crate::harness::{Cluster, TENANT, create_reduction, create_step, get_error, parse_graph};
 use crate::next_night::{run_base, run_changes};
-use hashfold_node::{AnswerStatus, JobOptions, JobReport, NodeOptions};
+use hashfold_model::{Hash, JobId};
+use hashfold_node::{AnswerStatus, JobError, JobOptions, JobReport, NodeOptions};
 use serde_json::Value;
 use std::time::Duration;
 use tokio::time::sleep;
 
 const START_PARTITION: u16 = 480;
+const DELEGATED_READS: [u16; 2] = [495, 496];
 
 pub fn partition_every_job(options: &mut NodeOptions) {
     options.control.tuning.scale.min_partitioned_step_count = 2;
+    options.control.tuning.scale.min_delegated_key_count = 1;
     (options.min_base_step_count, options.check_rate) = (0, 0.0);
 }
 
 fn count_partition_starts(cluster: &Cluster) -> u64 {
+    count_requests(cluster, START_PARTITION)
+}
+
+fn count_requests(cluster: &Cluster, method: u16) -> u64 {
     let counts = cluster.nodes.values().flat_map(|node| node.transport().list_method_counts());
-    counts
-        .filter(|counts| counts.method == START_PARTITION)
-        .map(|counts| counts.request_count)
-        .sum()
+    counts.filter(|counts| counts.method == method).map(|counts| counts.request_count).sum()
 }
 
 /// All leaves have one value, so the sums of each level share a resolved key across partitions.
@@ -134,4 +138,34 @@ async fn budget_covers_all_partitions_together() {
         assert!((1..=price - missing_price).contains(&first_price), "{first_price} of {price}");
         assert_eq!(first_price + cluster.run_checked(&lines).await.status.totals.price, price);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn failed_delegate_hides_no_input_and_no_memo_hit() {
+    let mut cluster = Cluster::start_with_options(5, partition_every_job).await;
+    let mut lines = vec![cluster.upload_module("toolbox").await];
+    for index in 0..40 {
+        let name = format!("input-{index}");
+        lines.push(cluster.upload_scattered_blob(&name, index.to_string().into()).await);
+        lines.push(create_step(&format!("step-{index}"), "toolbox", "increment", &[&name]));
+    }
+    let names = Vec::from_iter((0..40).map(|index| format!("step-{index}")));
+    let inputs = Vec::from_iter(names.iter().map(String::as_str));
+    lines.push(create_step("total", "toolbox", "sum", &inputs));
+    assert_eq!(cluster.run_checked(&lines).await.status.totals.execution_count, 41);
+    assert!(DELEGATED_READS.iter().all(|method| count_requests(&cluster, *method) > 0));
+
+    let unknown_hash = Hash([9; 32]);
+    let mut invalid_lines = lines.clone();
+    invalid_lines[1]["hash"] = unknown_hash.to_string().into();
+    let description = parse_graph(&invalid_lines).encode().into();
+    let jobs = &cluster.get_gateway().jobs;
+    let result = jobs.submit_job(TENANT, JobId([9; 16]), description, JobOptions::default()).await;
+    assert!(matches!(result, Err(JobError::UnknownObjects(hashes)) if hashes == [unknown_hash]));
+
+    // The first node of the second row is the gateway's delegate.
+    cluster.crash_node(3);
+    *lines.last_mut().unwrap() = create_step("total", "toolbox", "sum 1", &inputs);
+    let totals = cluster.run_checked(&lines).await.status.totals;
+    assert_eq!((totals.execution_count, totals.memo_hit_count), (1, 40));
 }

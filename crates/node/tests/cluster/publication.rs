@@ -76,7 +76,7 @@ pub async fn commit_unchecked_removal(
 
 fn list_output_keys(lines: &[Value]) -> Vec<Hash> {
     let graph = parse_graph(lines);
-    let (hashes, outputs) = (graph.compute_hashes(), graph.labels().iter().filter(|l| l.is_output));
+    let (hashes, outputs) = (graph.compute_hashes(), graph.labels().iterate_outputs());
     outputs.map(|label| hashes[label.step as usize]).collect()
 }
 

@@ -5,9 +5,11 @@ use crate::tokens::{OPERATOR_TOKEN, apply_on_all_nodes, open_gateway, send_reque
 use axum::{body::Body, http::StatusCode};
 use futures::future::join_all;
 use hashfold_control::{Command, Quotas};
-use hashfold_model::{Graph, GraphBuilder, JobId, Kind, NodeIndex};
+use hashfold_model::{Graph, GraphBuilder, Hash, JobId, Kind, NodeIndex};
 use hashfold_node::{JobError, JobOptions};
 use serde_json::{Value, json};
+use std::time::Duration;
+use tokio::time::sleep;
 
 /// No job ends in it, since no node executes steps.
 async fn start_idle_cluster() -> (Cluster, Value) {
@@ -95,6 +97,22 @@ async fn repeated_job_id_with_options_that_the_job_lacks_is_a_conflict() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn repeated_job_id_joins_a_job_whose_description_has_format_2() {
+    let (cluster, toolbox) = start_idle_cluster().await;
+    let hash: Hash = serde_json::from_value(toolbox["hash"].clone()).unwrap();
+    // One step, with the output label "a", selects 2 bytes at offset 1 from the module.
+    let tables = [0, 1, 2, 1, 2, 1, 0, 0, 0, 1, 0, 0, 1, 1, 1, 0, 1, 1, b'a', 0, 1];
+    let description = [&[2, 1, 1, 32][..], &hash.0, &tables].concat();
+    let (graph, options) = (Graph::decode(&description).unwrap(), JobOptions::default());
+    let jobs = &cluster.nodes[&0].jobs;
+    jobs.submit_job(TENANT, JobId([0; 16]), description.into(), options.clone()).await.unwrap();
+
+    submit_job(&cluster, (0, 0), &graph, options.clone()).await.unwrap();
+    let result = submit_job(&cluster, (0, 0), &create_chain(&toolbox, 1), options).await;
+    assert!(matches!(result, Err(JobError::Conflict)), "{result:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn storage_quota_admits_a_stored_blob_and_refuses_a_new_one() {
     let cluster = Cluster::start(5).await;
     set_quotas(&cluster, Quotas { storage_bytes: Some(3 << 20), ..Quotas::default() }).await;
@@ -127,4 +145,50 @@ async fn graph_whose_description_is_stored_runs_again_over_the_storage_quota() {
     cluster.run_checked(&lines).await;
     set_quotas(&cluster, Quotas { storage_bytes: Some(1), ..Quotas::default() }).await;
     cluster.run_checked(&lines).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_jobs_reserve_no_more_than_the_monthly_limit() {
+    let (cluster, toolbox) = start_idle_cluster().await;
+    apply_on_all_nodes(&cluster, Command::SetMonthlyLimit { tenant: TENANT, limit: Some(100) })
+        .await;
+    let graph = create_chain(&toolbox, 2);
+    let submit = |job: u16, budget| {
+        let options = JobOptions { budget, ..JobOptions::default() };
+        submit_job(&cluster, (u32::from(job) % 5, job), &graph, options)
+    };
+    let results = join_all((0..10).map(|index| submit(index, Some(30)))).await;
+    assert!(results.iter().all(|result| matches!(result, Ok(()) | Err(JobError::OverQuota(_)))));
+    assert_eq!(results.iter().flatten().count(), 3);
+
+    // It reserves the last 10 credits, and its repetition is the same job.
+    submit(10, None).await.unwrap();
+    submit(10, None).await.unwrap();
+    assert!(matches!(submit(11, None).await, Err(JobError::OverQuota(_))));
+    assert!(matches!(submit(12, Some(101)).await, Err(JobError::MonthlyLimitReached(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn job_without_a_budget_may_retry_if_the_credits_fall_during_its_submission() {
+    let (cluster, toolbox) = start_idle_cluster().await;
+    let set_limit = |limit| {
+        apply_on_all_nodes(
+            &cluster,
+            Command::SetMonthlyLimit { tenant: TENANT, limit: Some(limit) },
+        )
+    };
+    set_limit(100).await;
+    let text = json!({"name": "text", "text": "x".repeat(200_000)});
+    let graph =
+        parse_graph(&[toolbox, text, create_step("length", "toolbox", "length", &["text"])]);
+    let submit = || submit_job(&cluster, (3, 0), &graph, JobOptions::default());
+    // Storing the description takes several seconds.
+    cluster.network.limit_link(3, 200_000);
+    let lower_limit = async {
+        sleep(Duration::from_millis(200)).await;
+        set_limit(50).await
+    };
+    let (result, ()) = tokio::join!(biased; submit(), lower_limit);
+    assert!(matches!(result, Err(JobError::OverQuota(_))), "{result:?}");
+    submit().await.unwrap();
 }

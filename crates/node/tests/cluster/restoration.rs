@@ -158,7 +158,7 @@ async fn packs_restore_only_those_inputs_that_no_deletion_of_format_1_can_have_t
     assert_eq!(count_readable_objects(&cluster, kept).await, kept.len());
 }
 
-/// Damages `file_name` on one node and destroys two others, which the disk ledger counts as no loss.
+/// Damages `file_name` on one node and destroys two others, which the loss registry counts as no loss.
 async fn check_wait_beside_damaged_file(file_name: &str) {
     let mut cluster = Cluster::start(7).await;
     let mut lines = vec![cluster.upload_module("toolbox").await];

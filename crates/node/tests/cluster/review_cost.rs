@@ -1,10 +1,12 @@
 //! A review executes little more than the suspect's steps, and yields to jobs and lookups.
 
-use crate::doubts::{add_suspect, disable_checks, is_faulted, look_up_again, wait_for_faults};
 use crate::faulty_engine::{
-    COMPILER, FaultyEngine, set_refusal, start_faulty_cluster, start_faulty_nodes,
+    COMPILER, FaultyEngine, set_corruption, set_refusal, start_faulty_cluster, start_faulty_nodes,
 };
 use crate::harness::{TENANT, create_step, parse_graph};
+use crate::invalidation::{
+    add_suspect, disable_checks, is_faulted, look_up_again, wait_for_faults,
+};
 use hashfold_control::{Command, Fault, ReviewCommand};
 use serde_json::Value;
 use std::{sync::Arc, time::Duration};
@@ -149,4 +151,49 @@ async fn a_review_executes_nothing_for_the_unlisted_dependants_of_a_faulted_reso
 
     assert!(look_up_again(&cluster, TENANT, &answers).await.iter().all(is_faulted));
     assert_eq!(count_executions(&engines), history_count);
+}
+
+/// The durations are in virtual time, so they show queueing and timeouts, but not CPU time.
+#[tokio::test(start_paused = true)]
+async fn a_fault_with_thousands_of_parents_delays_no_other_job() {
+    const SIDE_COUNT: usize = 60;
+    const MAX_JOB_DURATION: Duration = Duration::from_secs(5);
+    let (mut cluster, engines) = start_faulty_cluster(disable_checks).await;
+    let module = cluster.upload_module("toolbox").await;
+    let sources = Vec::from_iter((0..SIDE_COUNT).map(|index| format!("source-{index}")));
+    let mut lines = vec![module.clone()];
+    for (index, row) in sources.iter().enumerate() {
+        lines.push(create_step(row, "toolbox", &format!("spin {index} sum 7"), &[]));
+        for column in &sources {
+            let name = format!("{row}-{column}");
+            lines.push(create_step(&name, "toolbox", "generate 1000 1", &[row, column]));
+        }
+    }
+    set_corruption(&engines, |request| &*request.application.args[0] == "generate");
+    let answers = cluster.run_lines(&lines).await.outputs;
+    set_corruption(&engines, |_| false);
+    let history_count = count_executions(&engines);
+    let (jobs, key) = (cluster.get_gateway().jobs.clone(), answers[0].computation);
+    let verifying = tokio::spawn(async move { jobs.verify_step(TENANT, key, false).await });
+
+    let faults = cluster.get_gateway().control().subscribe_faults();
+    for job_index in 0.. {
+        let create_line = |index: usize| {
+            create_step(&index.to_string(), "toolbox", &format!("sum {job_index} {index}"), &[])
+        };
+        let lines = Vec::from_iter([module.clone()].into_iter().chain((0..60).map(create_line)));
+        let start_time = tokio::time::Instant::now();
+        cluster.run_checked(&lines).await;
+        let duration = start_time.elapsed();
+        assert!(duration < MAX_JOB_DURATION, "job {job_index} took {duration:?}");
+        let faults = faults.borrow();
+        if verifying.is_finished() && !faults.needs_review() && !faults.suspects().is_empty() {
+            break;
+        }
+        assert!(job_index < 1000, "the review has not ended");
+    }
+    assert!(is_faulted(&verifying.await.unwrap().unwrap()));
+    assert!(look_up_again(&cluster, TENANT, &answers).await.iter().all(is_faulted));
+    let review_count = count_executions(&engines) - history_count;
+    assert!(review_count < 2 * SIDE_COUNT, "review_count = {review_count}");
 }

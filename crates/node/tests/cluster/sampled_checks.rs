@@ -1,9 +1,9 @@
 //! A share of a job's executions is repeated after it has finished.
 
 use crate::deletion::delete_object;
-use crate::doubts::{wait_for_faults, wait_until};
 use crate::faulty_engine::{set_corruption, set_refusal, start_faulty_cluster};
 use crate::harness::{Cluster, TENANT, create_step, parse_graph};
+use crate::invalidation::{wait_for_faults, wait_until};
 use crate::recording_engine::RecordingEngine;
 use crate::recursion::{create_fibonacci_step, upload_fibonacci};
 use hashfold_control::{Command, ReviewCommand};

@@ -1,8 +1,8 @@
-//! One node of eight has a slow CPU, disk or link. Times are virtual, and so repeatable.
+//! One node of eight has a slow CPU, disk, link or host. Times are virtual, and so repeatable.
 
 use crate::harness::*;
 use hashfold_model::{Location, NodeIndex, Object, SlowResource};
-use hashfold_node::SimulatedProcessor;
+use hashfold_node::{CpuTimes, Processor, SimulatedProcessor};
 use serde_json::Value;
 use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep, timeout};
@@ -18,6 +18,7 @@ thread_local! {
 async fn start_cluster() -> Cluster {
     Cluster::start_with_options(NODE_COUNT, |options| {
         options.check_rate = 0.0;
+        options.control.tuning.scale.min_starvation_check_node_count = NODE_COUNT as usize;
         if options.control.descriptor.address == format!("node-{SLOW_NODE}:1") {
             options.processor = PROCESSOR.with(Arc::clone);
         }
@@ -170,4 +171,70 @@ async fn equally_slow_disks_make_no_outlier() {
         let control = cluster.get_gateway().control();
         assert!((0..NODE_COUNT).all(|node| control.get_slow_resources(node).is_empty()));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn starved_node_gets_no_steps_until_its_verdict_expires() {
+    let mut cluster = start_cluster().await;
+    PROCESSOR.with(|processor| processor.set_starved(true));
+    let lines = create_spinning_job(&mut cluster, 0).await;
+    run_job(&mut cluster, &lines).await;
+    wait_for_outliers(&cluster, &[(SLOW_NODE, SlowResource::Host)]).await;
+
+    // A relieved node shows no symptom.
+    PROCESSOR.with(|processor| processor.set_starved(false));
+    sleep(Duration::from_secs(5)).await;
+    let execution_count = count_slow_executions(&cluster);
+    let lines = create_spinning_job(&mut cluster, 1).await;
+    run_job(&mut cluster, &lines).await;
+    assert_eq!(count_slow_executions(&cluster), execution_count);
+
+    wait_for_outliers(&cluster, &[]).await;
+    let lines = create_spinning_job(&mut cluster, 2).await;
+    run_job(&mut cluster, &lines).await;
+    assert!(count_slow_executions(&cluster) > execution_count);
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(list_outliers(&cluster), []);
+}
+
+/// Has had `core_count` cores since `start_time`, on a host whose idle time stays at `idle_time`.
+#[derive(Debug)]
+struct SaturatedProcessor {
+    start_time: Instant,
+    core_count: u32,
+    idle_time: Duration,
+}
+
+impl Processor for SaturatedProcessor {
+    fn measure_fuel_per_second(&self) -> u64 {
+        SimulatedProcessor::default().measure_fuel_per_second()
+    }
+
+    fn read_cpu_times(&self) -> Option<CpuTimes> {
+        let process = self.core_count * self.start_time.elapsed();
+        Some(CpuTimes { process, idle: self.idle_time })
+    }
+}
+
+/// Whether `SLOW_NODE`, which gets no core on a host with 1 s of idle time, becomes an outlier.
+async fn is_outlier_among<const PEER_CORE_COUNT: u32, const PEER_IDLE_S: u64>() -> bool {
+    let mut cluster = Cluster::start_with_options(NODE_COUNT, |options| {
+        options.control.tuning.scale.min_starvation_check_node_count = NODE_COUNT as usize;
+        let is_slow = options.control.descriptor.address == format!("node-{SLOW_NODE}:1");
+        let (core_count, idle_s) = if is_slow { (0, 1) } else { (PEER_CORE_COUNT, PEER_IDLE_S) };
+        let (start_time, idle_time) = (Instant::now(), Duration::from_secs(idle_s));
+        options.processor = Arc::new(SaturatedProcessor { start_time, core_count, idle_time });
+    })
+    .await;
+    let lines = create_spinning_job(&mut cluster, 0).await;
+    run_job(&mut cluster, &lines).await;
+    sleep(Duration::from_secs(1)).await;
+    cluster.get_gateway().control().get_slow_resources(SLOW_NODE).contains(&SlowResource::Host)
+}
+
+#[tokio::test(start_paused = true)]
+async fn starved_node_is_an_outlier_only_among_healthy_peers_on_other_hosts() {
+    assert!(is_outlier_among::<1, 9>().await);
+    assert!(!is_outlier_among::<0, 9>().await, "the peers are starved too");
+    assert!(!is_outlier_among::<1, 1>().await, "the peers share its host");
 }

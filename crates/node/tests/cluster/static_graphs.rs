@@ -23,7 +23,11 @@ fn hashing_in_ranges_gives_the_same_hashes() {
     lines.push(json!({"name": "toolbox", "text": "module"}));
     let graph = parse_graph(&lines);
     let ranges = [0..1, 1..130, 130..131, 131..graph.step_count() as u32];
-    let partial = ranges.map(|range| graph.compute_partial_hashes(range)).concat();
+    let partial = ranges
+        .map(|range| graph.compute_partial_hashes(range))
+        .into_iter()
+        .flatten()
+        .collect::<Vec<_>>();
     assert!(partial.contains(&None) && partial.iter().flatten().count() > 300);
     assert_eq!(graph.complete_hashes(partial.into_iter()), graph.compute_hashes());
 }

@@ -8,7 +8,7 @@ use crate::publication::commit_unchecked_removal;
 use crate::release::{send_inputs, wait_until_indexed};
 use hashfold_control::{Attachment, Command, Settlement};
 use hashfold_model::{Hash, JobId, Location, Object, StatementId};
-use hashfold_node::{JobOptions, NodeOptions};
+use hashfold_node::{JobOptions, NodeOptions, RefUpdate};
 use hashfold_replication::{FencingToken, Grant};
 use serde_json::Value;
 use std::time::Duration;
@@ -86,7 +86,12 @@ async fn a_writer_whose_copies_were_collected_before_its_record_is_not_acknowled
     let location = Location { handle, holders: Default::default() };
     let results = node
         .replication()
-        .persist_objects_if(Grant::for_root(TENANT, 0), vec![location], stall)
+        .persist_objects_if(
+            Grant::for_root(TENANT, 0),
+            vec![location],
+            stall,
+            hashfold_replication::WriteBarrier::Immediate,
+        )
         .await;
     assert_eq!(results[0].is_ok(), count_copies(&cluster, &handle.hash) == 3, "{results:?}");
 }
@@ -237,4 +242,25 @@ async fn a_result_that_was_absent_when_its_job_was_indexed_stays() {
     store_for_root(&cluster, output).await;
     wait_for_sweeps(&cluster, "returned").await;
     assert!(is_readable(&node, hash).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_ref_keeps_a_tree_and_its_entries_that_nothing_else_needs() {
+    let cluster = start_cluster().await;
+    let (node, mut hashes) = (cluster.get_gateway(), Vec::new());
+    for object in create_directory(&[Object::from_blob("entry")]) {
+        hashes.push(store_for_root(&cluster, object).await);
+    }
+    let update =
+        RefUpdate { name: "audit".into(), hash: hashes[1], if_version: None, request_id: 1 };
+    node.retention.set_ref(TENANT, update).await.unwrap();
+    wait_for_sweeps(&cluster, "named").await;
+    for hash in &hashes {
+        assert!(is_readable(node, *hash).await && count_copies(&cluster, hash) == 3);
+    }
+
+    node.retention.delete_ref_versions(TENANT, "audit", 1..=1).await.unwrap();
+    for hash in hashes {
+        wait_until_collected(&cluster, hash).await;
+    }
 }

@@ -214,6 +214,28 @@ async fn successor_of_an_owner_restarts_no_healthy_step() {
     }
 }
 
+/// The job may be what stops its owners, so their failures must lead to its backoff.
+#[tokio::test(start_paused = true)]
+async fn owners_that_keep_failing_advance_the_epoch_of_their_job() {
+    let (mut cluster, _) = start_recorded_cluster(configure_partitions).await;
+    let lines = create_workload(&mut cluster).await;
+    let job = run_until_execution_count(&mut cluster, &lines, 50).await;
+    let mut failure_count = 0;
+    while get_job_epoch(&cluster, job) == 0 {
+        let entry = cluster.get_gateway().control().find_unfinished_job(job);
+        assert!(entry.is_some(), "the job has ended after {failure_count} failures");
+        if let Some(owner) = list_owners(&cluster).first().copied() {
+            cluster.crash_node(owner);
+            cluster.start_node(owner).await;
+            failure_count += 1;
+        }
+        sleep(Duration::from_millis(50)).await;
+    }
+    assert!(failure_count > 3, "a root replaces three of three owners");
+    assert_eq!(cluster.get_gateway().control().get_job(job).unwrap().unwrap().coordinator, ROOT);
+    check_report(&mut cluster, &lines, job).await;
+}
+
 const POLL_PARTITION: u16 = 481;
 const PROBE: u16 = 474;
 

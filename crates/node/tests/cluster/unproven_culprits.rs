@@ -1,13 +1,13 @@
 //! A fault has its node's other results reviewed, even if no member can be proven faulty.
 
-use crate::doubts::{
-    assert_wrong_answers_are_faulted, count_wrong_answers, disable_checks, is_faulted,
-    look_up_again, restart_nodes, wait_for_faults, wait_until,
-};
 use crate::faulty_engine::{
     COMPILER, set_corruption, set_refusal, start_faulty_cluster, start_faulty_nodes,
 };
 use crate::harness::{Cluster, TENANT, create_step, parse_graph};
+use crate::invalidation::{
+    assert_wrong_answers_are_faulted, count_wrong_answers, disable_checks, is_faulted,
+    look_up_again, restart_nodes, wait_for_faults, wait_until,
+};
 use hashfold_control::{Command, NO_NODE, ReviewCommand};
 use hashfold_model::{
     Answer, Claim, CodeVariant, Evidence, NodeIndex, Object, Outcome, StatementId, StepRecord,

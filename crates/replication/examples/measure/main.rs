@@ -1,4 +1,5 @@
-//! Measures replication alone, over real sockets and disks. `docs/replication.md` has the figures.
+//! Measures replication alone, over real sockets and disks.
+//! `journal/component-measurements.md` has the figures.
 
 mod cluster;
 

@@ -101,9 +101,15 @@ impl Grant {
         Self { upload_epoch: Some(epoch), ..Self::new(tenant) }
     }
 
-    /// For the cluster's own data, which is never swept and always has replicas.
+    /// For the cluster's own data, which is never swept and always has replicas. It has a counter like a
+    /// grant of format 1, because the control log has no tombstones for `INTERNAL_TENANT`.
     pub fn for_internal_object() -> Self {
-        Self::for_upload(INTERNAL_TENANT, 0)
+        Self { version_1_counter: Some(0), ..Self::new(INTERNAL_TENANT) }
+    }
+
+    /// Revokes [`Self::for_internal_object`] permanently, whichever of the two is written first.
+    pub(super) fn for_internal_revocation() -> Self {
+        Self { version_1_counter: Some(1), ..Self::new(INTERNAL_TENANT) }
     }
 
     pub fn for_input(tenant: TenantId, epoch: u64) -> Self {
@@ -120,7 +126,7 @@ impl Grant {
     }
 
     /// Revoked from the start, like a deletion of format 1, so it needs no tombstone.
-    pub(super) fn for_abandonment() -> Self {
+    pub(crate) fn for_abandonment() -> Self {
         Self { version_1_counter: Some(1), ..Self::new(ABANDONMENT_TENANT) }
     }
 
@@ -129,7 +135,7 @@ impl Grant {
         self.get_upload_epoch().max(self.input_epoch)
     }
 
-    fn is_sent_by_client(&self) -> bool {
+    pub(super) fn is_sent_by_client(&self) -> bool {
         self.get_sending_epoch().is_some()
     }
 
@@ -142,7 +148,7 @@ impl Grant {
     }
 
     /// Of a blob's grants, the one with the highest priority selects its layout.
-    pub(super) fn get_layout_priority(&self) -> (bool, bool) {
+    pub(crate) fn get_layout_priority(&self) -> (bool, bool) {
         (self.tenant == INTERNAL_TENANT, self.is_sent_by_client())
     }
 
@@ -169,7 +175,7 @@ impl Grant {
         self.input_epoch.max(self.root_epoch) >= Some(tombstone)
     }
 
-    pub(super) fn get_state(&self, tombstone: u64) -> GrantState {
+    pub(crate) fn get_state(&self, tombstone: u64) -> GrantState {
         if self.get_upload_epoch() >= Some(tombstone) {
             GrantState::Uploaded
         } else if self.input_epoch >= Some(tombstone) {

@@ -1,6 +1,7 @@
 //! Finds objects by their records.
 
 use super::{Grant, GrantState, ObjectRecord};
+use crate::WriteBarrier;
 use crate::placement::{Router, SegmentCache};
 use crate::stripes::StripeLocation;
 use crate::{LocateError, Unavailable, state::State};
@@ -9,7 +10,7 @@ use std::sync::Arc;
 
 /// The recorded holders that are up or, if there are none, those that are down. The only holder of a
 /// striped blob is its home or, if that is among `slow_nodes`, the next node, which reads the shards.
-fn create_location(
+pub fn create_location(
     router: &Router,
     slow_nodes: &NodeList,
     hash: Hash,
@@ -62,7 +63,9 @@ impl State {
     ) -> Result<(), Unavailable> {
         let found = hashes.iter().zip(records);
         let found = found.filter_map(|(hash, record)| Some((*hash, record.clone().ok()?)));
-        self.write_records_across_views(&found.collect::<Vec<_>>()).await.map(drop)
+        self.write_records_across_views(&found.collect::<Vec<_>>(), WriteBarrier::Immediate)
+            .await
+            .map(drop)
     }
 
     pub async fn confirm_object_records(
@@ -120,7 +123,9 @@ impl State {
             if locations.is_empty() {
                 continue;
             }
-            let results = self.persist_objects(grant, locations.clone(), async { true }).await;
+            let results = self
+                .persist_objects(grant, locations.clone(), async { true }, WriteBarrier::Immediate)
+                .await;
             for (location, _) in locations.iter().zip(results).filter(|(_, result)| result.is_err())
             {
                 stored_hashes.remove(&location.handle.hash);

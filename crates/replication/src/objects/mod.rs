@@ -19,6 +19,7 @@ mod upload;
 
 pub use collection::Collector;
 pub use grant::{FencingToken, Grant, GrantState, UNKNOWN_PIN};
+pub use locate::create_location;
 pub use quota::Accounts;
 pub use record::{ObjectRecord, Placement};
 pub use replicas::Offer;

@@ -6,7 +6,7 @@ use super::{FencingToken, Grant, GrantState, ObjectRecord, Offer, Placement};
 use crate::placement::SegmentCache;
 use crate::stripes::{StripeLocation, StripeSurvey};
 use crate::transfer::estimate_length;
-use crate::{LocateError, PersistError, TransferMeter, state::State};
+use crate::{LocateError, PersistError, TransferMeter, WriteBarrier, state::State};
 use futures::{StreamExt, stream};
 use hashfold_model::{
     ClusterView, Handle, Hash, Kind, Layout, Location, Map, NodeList, Position, Stripe, TenantId,
@@ -41,6 +41,7 @@ impl State {
         grant: Grant,
         roots: Vec<Location>,
         may_grant: impl Future<Output = bool>,
+        barrier: WriteBarrier,
     ) -> Vec<Result<(), PersistError>> {
         let root_hashes: Vec<Hash> = roots.iter().map(|root| root.handle.hash).collect();
         let closure = self.expand_closure(roots, &TransferMeter::default()).await;
@@ -96,7 +97,9 @@ impl State {
             };
             let offers: Vec<Offer> = records.iter().map(create_offer).collect();
             if self
-                .write_object_records(records, confirmed_at, |offset| offers[offset].clone())
+                .write_object_records(records, confirmed_at, barrier, |offset| {
+                    offers[offset].clone()
+                })
                 .await
                 .is_err()
             {

@@ -1,11 +1,12 @@
-//! Admits a tenant's uploads under its storage quota, on one node: the tenant's *accountant*.
+//! Admits a tenant's uploads under its storage quota, on one node: the tenant's *quota coordinator*.
 //!
-//! The accountant keeps an upper bound: its last measurement, the uploads that were in progress
+//! The quota coordinator keeps an upper bound: its last measurement, the uploads that were in progress
 //! when that began, and those that it has admitted since. It measures again before it refuses,
 //! and then counts each object once, whether it is stored already or is in several uploads.
 //!
 //! Reservations are only in memory, so each is a lease: an upload pauses when its lease ends, until
-//! it is admitted again. A new accountant admits nothing before its predecessor's leases have ended.
+//! it is admitted again. A new quota coordinator admits nothing before its predecessor's leases
+//! have ended.
 
 use crate::messages::{ReleaseStorage, ReserveStorage, UploadId};
 use crate::{QuotaError, UploadContents, state::State};
@@ -56,7 +57,7 @@ struct Bound {
     size_bytes: u64,
     /// When its measurement began.
     measured_at: Instant,
-    /// In a later view, another accountant may have admitted uploads.
+    /// In a later view, another quota coordinator may have admitted uploads.
     view_version: u64,
 }
 
@@ -67,7 +68,7 @@ fn sum_sizes<'a>(unhashed_bytes: u64, objects: impl IntoIterator<Item = &'a (Has
     objects.into_iter().fold(unhashed_bytes, |sum, (_, size_bytes)| sum.saturating_add(*size_bytes))
 }
 
-fn select_accountant(view: &ClusterView, tenant: TenantId) -> Option<NodeIndex> {
+fn select_quota_coordinator(view: &ClusterView, tenant: TenantId) -> Option<NodeIndex> {
     view.select_holders(ClusterView::find_owned_position(tenant.0, 0)).first().copied()
 }
 
@@ -106,10 +107,10 @@ impl State {
         let mut guard =
             ReservationGuard { state: self.clone(), request: Some(ReleaseStorage { tenant, id }) };
         let reserve_storage = async |limit_bytes| {
-            let accountant = select_accountant(&self.get_view(), tenant)?;
+            let coordinator = select_quota_coordinator(&self.get_view(), tenant)?;
             let size_bytes = size_of_val(&contents.objects[..]) as u64;
             let request = ReserveStorage { tenant, id, limit_bytes, contents: contents.clone() };
-            self.call(accountant, request, size_bytes).await
+            self.call(coordinator, request, size_bytes).await
         };
         // Returns the end of the lease, which counts from the request: the reply may be read late.
         let request_admission = async || {
@@ -178,18 +179,21 @@ impl State {
         }
     }
 
-    /// Whether this node is the accountant of `tenant`, and knows every lease that has not ended.
+    /// Whether this node is the quota coordinator of `tenant`, and knows every lease that has not
+    /// ended.
     fn has_taken_over_account(&self, tenant: TenantId) -> bool {
         self.record_accounting_view();
         let views = self.accounts.recent_views.lock();
         (views.iter().rev())
-            .take_while(|(view, _)| select_accountant(view, tenant) == Some(self.local_index))
+            .take_while(|(view, _)| {
+                select_quota_coordinator(view, tenant) == Some(self.local_index)
+            })
             .any(|(_, takeover_at)| *takeover_at <= Instant::now())
     }
 
     async fn release_storage(&self, request: ReleaseStorage) {
-        if let Some(accountant) = select_accountant(&self.get_view(), request.tenant) {
-            self.call(accountant, request, 0).await;
+        if let Some(coordinator) = select_quota_coordinator(&self.get_view(), request.tenant) {
+            self.call(coordinator, request, 0).await;
         }
     }
 
@@ -230,7 +234,7 @@ impl State {
 
 impl Account {
     /// Returns whether upload `id` was admitted in `view_version`. Every admission since its own has
-    /// then counted it, since that view has no other accountant.
+    /// then counted it, since that view has no other quota coordinator.
     fn renew_admission(&self, id: UploadId, view_version: u64) -> bool {
         match self.reservations.lock().get_mut(&id) {
             Some(entry) if entry.admission_view_version == Some(view_version) => {
@@ -274,11 +278,11 @@ pub async fn handle_reserve_storage(
     }
     let result = update_reservation(&state, request, view_version).await?;
     // No lease may start after the view that names a successor.
-    let is_accountant = state.wait_for_read_barrier().await
-        && select_accountant(&state.get_view(), tenant) == Some(state.local_index);
-    // The barrier may reveal views in which another accountant admitted uploads.
+    let is_quota_coordinator = state.wait_for_read_barrier().await
+        && select_quota_coordinator(&state.get_view(), tenant) == Some(state.local_index);
+    // The barrier may reveal views in which another quota coordinator admitted uploads.
     let is_stale = is_admission && state.get_view().version() != view_version;
-    (is_accountant && !is_stale).then_some(result)
+    (is_quota_coordinator && !is_stale).then_some(result)
 }
 
 async fn update_reservation(
@@ -366,7 +370,8 @@ pub async fn handle_release_storage(
 ) -> Option<()> {
     let account = state.get_account(request.tenant);
     let is_unknown = account.reservations.lock().remove(&request.id).is_none();
-    // Another accountant, or this one before its restart, admitted an upload that the bound may lack.
+    // Another quota coordinator, or this one before its restart, admitted an upload that the bound
+    // may lack.
     if is_unknown {
         *account.bound.lock().await = None;
     }

@@ -6,7 +6,7 @@ use super::{Grant, Offer};
 use crate::placement::exceeds_search_width;
 use crate::records::{Record, TableId};
 use crate::stripes::StripeLocation;
-use crate::{Unavailable, state::State};
+use crate::{Unavailable, WriteBarrier, state::State};
 use hashfold_model::{
     Handle, Hash, Kind, Layout, NodeIndex, NodeList, Position, REPLICA_COUNT, StoragePolicy,
     Stripe, StripeCode, TenantId, Tree, wire,
@@ -253,15 +253,17 @@ impl Record for ObjectRecord {
 
 impl State {
     /// The view confines where a record may go. After many nodes fail at once, some records have too
-    /// few live nodes until the control log marks the others down.
+    /// few live nodes until the control log marks the others down. Returns as
+    /// [`Self::write_record_copies`] does.
     pub(super) async fn write_records_across_views(
         self: &Arc<Self>,
         records: &[(Hash, ObjectRecord)],
-    ) -> Result<Vec<ObjectRecord>, Unavailable> {
+        barrier: WriteBarrier,
+    ) -> Result<(Vec<ObjectRecord>, Instant), Unavailable> {
         let (mut views, deadline) = (self.view.clone(), Instant::now() + VIEW_CHANGE_TIMEOUT);
         loop {
             let is_confined = exceeds_search_width(&views.borrow_and_update());
-            let result = self.write_records(records.to_vec()).await;
+            let result = self.write_record_copies(records.to_vec(), false, barrier).await;
             if result.is_ok()
                 || !is_confined
                 || !matches!(timeout_at(deadline, views.changed()).await, Ok(Ok(())))
@@ -280,6 +282,7 @@ impl State {
         self: &Arc<Self>,
         mut records: Vec<(Hash, ObjectRecord)>,
         confirmed_at: Instant,
+        barrier: WriteBarrier,
         create_offer: impl Fn(usize) -> Offer,
     ) -> Result<(), Unavailable> {
         let mut offsets: Vec<usize> = (0..records.len()).collect();
@@ -288,8 +291,9 @@ impl State {
             if records.is_empty() {
                 break;
             }
-            let merged_records = self.write_records_across_views(&records).await?;
-            let is_lease_valid = confirmed_at.elapsed() < CONFIRMATION_LEASE;
+            let (merged_records, written_at) =
+                self.write_records_across_views(&records, barrier).await?;
+            let is_lease_valid = written_at - confirmed_at < CONFIRMATION_LEASE;
             let written = take(&mut records).into_iter().zip(take(&mut offsets));
             for (((hash, mut record), offset), merged) in written.zip(merged_records) {
                 if merged.get_layout() == Layout::Stripes {
@@ -316,7 +320,7 @@ impl State {
         }
         self.reconfirm_replicas(doubtful_records, create_offer).await?;
         if !unconfirmed_records.is_empty() {
-            self.write_records_across_views(&unconfirmed_records).await?;
+            self.write_records_across_views(&unconfirmed_records, barrier).await?;
         }
         Ok(())
     }

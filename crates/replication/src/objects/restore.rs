@@ -1,6 +1,7 @@
 //! Stores lost objects and records again. A [`FencingToken`] keeps that from undoing a removal.
 
 use super::{FencingToken, Grant, ObjectRecord, Offer};
+use crate::WriteBarrier;
 use crate::{Replication, StoreError, Unavailable};
 use hashfold_model::{Hash, Location, Map, Object, Position};
 use tokio::time::Instant;
@@ -47,7 +48,7 @@ impl Replication {
             }
         }
         for (grant, offers) in batches {
-            state.store_offers(&grant, offers.into(), &Map::default()).await?;
+            state.store_offers(&grant, offers.into(), &Map::default(), None).await?;
         }
         Ok(())
     }
@@ -66,6 +67,13 @@ impl Replication {
             Offer::from_nodes(*handle, *position, holders.clone())
         };
         let state = self.begin_foreground_work();
-        state.write_object_records(records.collect(), Instant::now(), create_offer).await
+        state
+            .write_object_records(
+                records.collect(),
+                Instant::now(),
+                WriteBarrier::Immediate,
+                create_offer,
+            )
+            .await
     }
 }

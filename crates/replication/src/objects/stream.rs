@@ -31,6 +31,8 @@ const CHAIN_SELECTION_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_INCOMING_UPLOAD_COUNT: u64 = 1024;
 /// Each takes a thread. With hundreds of those, a core has no time for heartbeats.
 const CONCURRENT_WRITE_COUNT: usize = 4;
+/// From this size of a cluster, only the first replica enters the page cache (journal/imports.md).
+const MIN_DIRECT_WRITE_NODE_COUNT: usize = 16;
 
 pub struct IncomingUploads {
     uploads: Mutex<Map<UploadId, Arc<IncomingUpload>>>,
@@ -140,7 +142,8 @@ impl State {
         expected: ExpectedBlob,
         body: BoxStream<'_, io::Result<Bytes>>,
     ) -> Result<Handle, StoreError> {
-        let expected_hash = expected.hash;
+        let (expected_hash, upload_start) =
+            (expected.hash, grant.is_sent_by_client().then(Instant::now));
         let mut reader = ChunkReader { body: body.fuse(), remainder: Bytes::new() };
         let policy = self.get_storage_policy();
         let may_be_striped = expected.size_bytes.is_none()
@@ -164,6 +167,8 @@ impl State {
         }
 
         let mut chain = self.select_chain(position, size_bytes).await?;
+        let is_large_cluster = self.get_view().members().len() >= MIN_DIRECT_WRITE_NODE_COUNT;
+        let sole_reader = chain.first().copied().filter(|_| is_large_cluster);
         chain.sort_by_key(|node| *node != self.local_index);
         let (&head, successors) = chain.split_first().ok_or(StoreError::Unavailable)?;
         let successors = NodeList::from_slice(successors);
@@ -176,7 +181,8 @@ impl State {
         while let Some(bytes) = next_chunk {
             let successors = successors.clone();
             let (tenant, index) = (grant.tenant, chunk_count);
-            let request = WriteUploadChunk { upload, tenant, successors, index, bytes };
+            let request =
+                WriteUploadChunk { upload, tenant, successors, sole_reader, index, bytes };
             writes.push(async move {
                 // A call to this node would copy the chunk.
                 if head == self.local_index {
@@ -213,7 +219,7 @@ impl State {
         check_hash(expected_hash, handle)?;
         let holders = replies.iter().map(|(node, _)| *node).collect();
         let offers = Arc::new([Offer::from_new_copies(handle, position, holders)]);
-        self.store_offers(grant, offers, &Map::default()).await.map(|()| handle)
+        self.store_offers(grant, offers, &Map::default(), upload_start).await.map(|()| handle)
     }
 
     /// The first nodes in the order of `position` that have space for `size_bytes`. The body is read
@@ -339,7 +345,13 @@ pub async fn handle_write_chunk(
     _sender: NodeIndex,
     request: WriteUploadChunk,
 ) -> Option<()> {
-    let create_writer = || state.store.create_blob_writer(None).map(UploadWriter::Replica);
+    let create_writer = || {
+        let writer = match request.sole_reader.is_some_and(|node| node != state.local_index) {
+            true => state.store.create_direct_blob_writer(),
+            false => state.store.create_blob_writer(None),
+        };
+        writer.map(UploadWriter::Replica)
+    };
     let upload = state.open_upload(request.upload, request.tenant, create_writer)?;
     let forward_chunk = async {
         let (next, successors) = upload.find_successor(&request.successors)?;

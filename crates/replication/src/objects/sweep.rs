@@ -1,6 +1,6 @@
 //! Lists this node's copies and grants, for the sweep that compares them with the roots.
 
-use super::{GrantState, ObjectRecord};
+use super::{Grant, GrantState, ObjectRecord};
 use crate::records::{Record, Redundancy};
 use crate::state::{State, log_storage_error};
 use crate::{GrantedObject, LocateError, Replication, Unavailable};
@@ -47,6 +47,15 @@ impl Replication {
         let records =
             unrecorded.map(|(handle, _)| (handle.hash, ObjectRecord::for_abandonment(*handle)));
         self.state.write_records(records.collect()).await.map(drop)
+    }
+
+    /// Lets the sweep collect internal `objects`. Their hashes can never be stored as internal again.
+    pub async fn revoke_internal_objects(&self, objects: &[Handle]) -> Result<(), Unavailable> {
+        let grant = Grant::for_internal_revocation();
+        let create_record = |handle: &Handle| {
+            (handle.hash, ObjectRecord::without_placement(*handle).with_grant(&grant))
+        };
+        self.state.write_records(objects.iter().map(create_record).collect()).await.map(drop)
     }
 
     /// The grants in the local records from `start` on that are valid, and are no uploads.

@@ -13,7 +13,7 @@ impl State {
         self.options.tombstones.as_ref().map_or(0, |source| source.get_closed_epoch(tenant))
     }
 
-    pub(super) fn read_tombstone(&self, tenant: TenantId, hash: Hash) -> Result<u64, Unavailable> {
+    pub fn read_tombstone(&self, tenant: TenantId, hash: Hash) -> Result<u64, Unavailable> {
         self.options.tombstones.as_ref().map_or(Ok(0), |source| source.read_tombstone(tenant, hash))
     }
 

@@ -1,6 +1,7 @@
 //! Stores uploaded objects that fit in memory.
 
 use super::{Grant, GrantState, ObjectRecord, Offer};
+use crate::WriteBarrier;
 use crate::{LocateError, StoreError, state::State};
 use hashfold_model::{Handle, Hash, Kind, Location, Map, Object, Position, TenantId, Tree};
 use std::sync::Arc;
@@ -46,6 +47,7 @@ impl State {
         grant: &Grant,
         objects: Vec<(Object, Position)>,
     ) -> Result<(), StoreError> {
+        let upload_start = grant.is_sent_by_client().then(Instant::now);
         let trees = objects.iter().map(|(object, _)| object);
         let trees: Vec<_> =
             trees.filter(|tree| tree.handle().kind == Kind::Tree).cloned().collect();
@@ -62,7 +64,7 @@ impl State {
         let objects = Box::pin(self.stripe_objects(grant, objects)).await?;
         let offers =
             objects.into_iter().map(|(object, position)| Offer::from_memory(object, position));
-        self.store_offers(grant, offers.collect(), &trees).await
+        self.store_offers(grant, offers.collect(), &trees, upload_start).await
     }
 
     /// Requires each entry to be in the same upload or granted, with the same kind and size.
@@ -107,6 +109,7 @@ impl State {
         grant: &Grant,
         offers: Arc<[Offer]>,
         trees: &Map<Hash, Tree>,
+        upload_start: Option<Instant>,
     ) -> Result<(), StoreError> {
         let confirmed_at = Instant::now();
         let acknowledgements = self.replicate_objects(offers.clone()).await;
@@ -121,7 +124,8 @@ impl State {
                 let record = ObjectRecord::new(handle, offers[index].position, holders);
                 (handle.hash, record.with_tree(trees.get(&handle.hash)).with_grant(grant))
             });
-            self.write_object_records(records.collect(), confirmed_at, |offset| {
+            let barrier = upload_start.map_or(WriteBarrier::Immediate, WriteBarrier::AfterUpload);
+            self.write_object_records(records.collect(), confirmed_at, barrier, |offset| {
                 offers[indexes[offset]].clone()
             })
             .await?;

@@ -3,16 +3,17 @@
 use super::hedging::READ_STALL_TIMEOUT;
 use super::search::{InconclusiveNodes, Redundancy, Search};
 use super::{ESTIMATED_RECORD_BYTES, EntryPacker, PackedEntries, Record, TableId};
-use crate::Unavailable;
 use crate::messages::{FoundRecords, ReadRecords, WriteRecords};
 use crate::placement::{Router, SegmentCache, may_query_down_nodes};
 use crate::quorum::{Acknowledgements, QuorumWrite};
 use crate::state::State;
+use crate::{Unavailable, WriteBarrier};
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use hashfold_model::{ClusterView, Hash, Map, NodeIndex};
+use hashfold_transport::coalesce_sends;
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 pub const MAX_KEYS_PER_READ: usize = 8192;
 /// A search or a write is repeated while the members change.
@@ -83,7 +84,7 @@ impl State {
         self: &Arc<Self>,
         records: Vec<(Hash, R)>,
     ) -> Result<Vec<R>, Unavailable> {
-        self.write_record_copies(records, false).await
+        Ok(self.write_record_copies(records, false, WriteBarrier::Immediate).await?.0)
     }
 
     /// Like [`Self::write_records`], for the acknowledgement of a stripe, and before a drop for one.
@@ -92,17 +93,23 @@ impl State {
         key: Hash,
         record: R,
     ) -> Result<R, Unavailable> {
-        Ok(self.write_record_copies(vec![(key, record)], true).await?.remove(0))
+        Ok(self
+            .write_record_copies(vec![(key, record)], true, WriteBarrier::Immediate)
+            .await?
+            .0
+            .remove(0))
     }
 
-    async fn write_record_copies<R: Record>(
+    /// Also returns a time by which every search would have found the records.
+    pub async fn write_record_copies<R: Record>(
         self: &Arc<Self>,
         records: Vec<(Hash, R)>,
         needs_all_copies: bool,
-    ) -> Result<Vec<R>, Unavailable> {
+        barrier: WriteBarrier,
+    ) -> Result<(Vec<R>, Instant), Unavailable> {
         // A job must continue in a partial partition, and a missed step record costs an execution.
         if R::TABLE == TableId::Steps || records.is_empty() {
-            return Ok(self.write_to_replicas(records).await?.0);
+            return Ok((self.write_to_replicas(records).await?.0, Instant::now()));
         }
         let (keys, mut records): (Vec<Hash>, Vec<R>) = records.into_iter().unzip();
         for _ in 0..MAX_VIEW_COUNT {
@@ -114,9 +121,13 @@ impl State {
             if copy_counts.any(|(index, count)| acknowledgements.lacks_copies(index, count)) {
                 continue;
             }
-            self.wait_for_read_barrier().await.then_some(()).ok_or(Unavailable)?;
-            if acknowledgements.is_complete_in(&self.get_view(), needs_all_copies) {
-                return Ok(records);
+            let acknowledged_at = Instant::now();
+            self.wait_for_write_barrier(barrier).await.then_some(()).ok_or(Unavailable)?;
+            let view = self.get_view();
+            if acknowledgements.is_complete_in(&view, needs_all_copies) {
+                // In a view between two others, the nodes may not have counted.
+                let is_same_view = view.version() == acknowledgements.get_view_version();
+                return Ok((records, if is_same_view { acknowledged_at } else { Instant::now() }));
             }
             let is_newer =
                 |view: &Arc<ClusterView>| view.version() > acknowledgements.get_view_version();
@@ -316,7 +327,9 @@ impl State {
                 replies.push(async move { (id, query.await) });
             }
         }
-        while let Ok(Some((id, reply))) = timeout(stall_timeout, replies.next()).await {
+        while let Ok(Some((id, reply))) =
+            timeout(stall_timeout, coalesce_sends(replies.next())).await
+        {
             let Some(reply) = reply else { continue };
             let assignment = unanswered[id].take().filter(|_| reply.is_incomplete);
             incomplete_nodes.extend(assignment.map(|(node, _)| node));

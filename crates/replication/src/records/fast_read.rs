@@ -8,6 +8,7 @@ use crate::placement::{Readers, SegmentCache};
 use crate::state::State;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use hashfold_model::{Hash, NodeIndex, Position, REPLICA_COUNT};
+use hashfold_transport::coalesce_sends;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::time::{Instant, timeout};
 
@@ -136,7 +137,8 @@ impl<R: Record, F: FnMut(Position) -> Readers> FastRead<'_, R, F> {
     /// reply arrives for `stall_timeout`.
     async fn receive_replies(&mut self, stall_timeout: Duration) -> bool {
         while self.unsettled_count > 0 {
-            let Ok(next) = timeout(stall_timeout, self.replies.next()).await else { return true };
+            let next_reply = coalesce_sends(self.replies.next());
+            let Ok(next) = timeout(stall_timeout, next_reply).await else { return true };
             let Some((id, reply)) = next else { break };
             let request = self.pending_requests.remove(&id).expect("each request ends once");
             if let Some(reply) = reply {

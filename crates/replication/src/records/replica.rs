@@ -135,6 +135,7 @@ fn merge_records<R: Record>(state: &Arc<State>, request: &WriteRecords) -> Optio
             Update::Keep
         })
     }))?;
+    state.append_to_feed(R::TABLE, &keys);
     for (key, conflict) in conflicts {
         state.report_in_background(key, &conflict);
     }

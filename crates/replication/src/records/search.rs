@@ -91,7 +91,7 @@ impl Search {
                 replica_sets.push(holders);
             }
         }
-        // A node that left handed over its records first, unless the disk ledger lists it as lost.
+        // A node that left handed over its records first, unless the loss registry lists it as lost.
         replica_sets.retain(|set| {
             !set.is_empty() && set.iter().all(|node| view.find_member(*node).is_some())
         });

@@ -298,6 +298,8 @@ impl<'a> Pass<'a> {
             if is_dropped(&holders) && record.is_none() && state.awaits_record(handle.hash) {
                 failed_hashes.insert(handle.hash);
             } else if is_dropped(&holders) {
+                let others = Set::from_iter(confirmed.iter().filter(|n| **n != state.local_index));
+                assert_eq!(others.len(), confirmed.len(), "I8: {confirmed:?} justify a drop");
                 state.repair.unrecorded_copies.lock().remove(&handle.hash);
                 dropped_hashes.push(handle.hash);
             } else if !holders.contains(&state.local_index) {

@@ -29,7 +29,8 @@ fn create_first_key(position: Position) -> Hash {
     key
 }
 
-fn compute_fingerprint((key, value): &Entry) -> u64 {
+/// A record holds a tenant's diagnostic, so a weaker hash would let a tenant hide it from repair.
+fn compute_fingerprint(key: &Hash, value: &[u8]) -> u64 {
     Hash::from(blake3::keyed_hash(&key.0, value)).get_prefix()
 }
 
@@ -299,7 +300,9 @@ async fn store_page(
     skipped_nodes: &Failures,
 ) -> (Option<NodeList>, Failures) {
     let size_bytes = page.len() as u64 * ESTIMATED_RECORD_BYTES;
-    let compute = |_: &Arc<State>| (page.iter().map(compute_fingerprint).collect(), page);
+    let compute = |_: &Arc<State>| {
+        (page.iter().map(|(key, value)| compute_fingerprint(key, value)).collect(), page)
+    };
     let (fingerprints, page): (Vec<u64>, _) = state.run_work(size_bytes, compute).await;
     let (page, fingerprints) = (&page, &fingerprints);
     let send = |node: NodeIndex| async move {
@@ -347,22 +350,11 @@ pub async fn handle_compare(
     let compare = move |state: &Arc<State>| {
         let compared_keys = first_key..=last_key;
         state.get_table(table).dropping_keys.lock().retain(|key| !compared_keys.contains(key));
-        let mut fingerprints = Vec::new();
-        let (mut start, mut limit) = (Some(first_key), record_count.min(PAGE_RECORD_COUNT) + 1);
-        // Beyond the bound, the sender only repeats some records that are already here.
-        while let Some(key) = start.filter(|key| *key <= last_key)
-            && fingerprints.len() <= PAGE_RECORD_COUNT
-        {
-            let entries = log_storage_error(state.get_table(table).table.scan(key, limit))?;
-            fingerprints.extend(
-                entries.iter().take_while(|(key, _)| *key <= last_key).map(compute_fingerprint),
-            );
-            start = entries
-                .last()
-                .filter(|_| entries.len() == limit)
-                .and_then(|(key, _)| key.get_successor());
-            limit = PAGE_RECORD_COUNT.min(2 * limit);
-        }
+        let mut fingerprints = Vec::with_capacity(record_count.min(PAGE_RECORD_COUNT));
+        let add_record = |key, value: &[u8]| fingerprints.push(compute_fingerprint(&key, value));
+        // Beyond the limit, the sender only repeats some records that are already here.
+        let table = &state.get_table(table).table;
+        log_storage_error(table.visit_range(compared_keys, 2 * PAGE_RECORD_COUNT, add_record))?;
         let is_equal = compute_digest(&fingerprints) == digest;
         Some(if is_equal { Comparison::Equal } else { Comparison::Different(fingerprints) })
     };

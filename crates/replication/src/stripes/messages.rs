@@ -2,7 +2,7 @@
 
 use crate::messages::{UploadId, declare_rpcs};
 use bytes::Bytes;
-use hashfold_model::{Handle, Hash, NodeList, ShardId, Stripe, StripeCode, TenantId};
+use hashfold_model::{Handle, Hash, ShardId, Stripe, StripeCode, TenantId};
 use hashfold_store::Cell;
 use hashfold_transport::{Lane, Rpc};
 use serde::{Deserialize, Serialize};
@@ -16,7 +16,7 @@ declare_rpcs! {
     226: FindParts => Vec<Parts>,
     227: ReadShardHashes => Bytes,
     228: ReadCell => Cell,
-    229: JoinBroadcast => NodeList,
+    229: JoinBroadcast => crate::messages::TreePosition,
     232: CacheBlob => (),
     233: RequestReconciliation => (),
 }
@@ -73,8 +73,8 @@ pub struct ReadCell {
     pub range: Range<u64>,
 }
 
-/// Adds the sender to the blob's broadcast tree, whose source is the stripe. The reply lists its
-/// nearest ancestors.
+/// Adds the sender to the blob's broadcast tree, whose source is the stripe. The reply is its
+/// position.
 #[derive(Serialize, Deserialize)]
 pub struct JoinBroadcast {
     pub handle: Handle,

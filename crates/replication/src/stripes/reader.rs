@@ -3,11 +3,12 @@
 use super::messages::{JoinBroadcast, ReadCell, ReadShardHashes};
 use super::{StripeLocation, StripeSurvey, coding, server};
 use crate::TransferMeter;
+use crate::messages::TreePosition;
 use crate::state::{State, log_storage_error};
 use bytes::Bytes;
 use futures::stream::{self, FuturesUnordered};
 use futures::{StreamExt, future::join_all};
-use hashfold_model::{CHUNK_BYTES, NodeIndex, NodeList, Stripe};
+use hashfold_model::{CHUNK_BYTES, NodeIndex, Stripe};
 use hashfold_store::{BlobWriter, Cell, ChunkHashes, Retention};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
@@ -268,9 +269,9 @@ impl State {
 
     /// The earlier readers that can forward the blob, nearest first. Thousands of readers would
     /// otherwise share the links of the data shards.
-    pub async fn join_broadcast(&self, stripe: &Stripe) -> NodeList {
+    pub async fn join_broadcast(&self, stripe: &Stripe) -> TreePosition {
         let Some(home) = self.get_view().select_home(stripe.position) else {
-            return NodeList::new();
+            return TreePosition::default();
         };
         let call = self.call(home, JoinBroadcast { handle: stripe.handle }, 0);
         timeout(JOINING_TIMEOUT, call).await.ok().flatten().unwrap_or_default()

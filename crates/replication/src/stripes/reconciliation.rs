@@ -6,6 +6,7 @@
 use super::StripeStatus::{self, Deferred, Degraded, Misplaced, Unconverted};
 use super::StripeSurvey;
 use super::messages::RequestReconciliation;
+use crate::WriteBarrier;
 use crate::objects::ObjectRecord;
 use crate::repair::Pacer;
 use crate::state::State;
@@ -325,7 +326,12 @@ impl Reconciler {
         state.repair.copied_bytes.add_bytes(size_bytes as usize);
         record.placement = ObjectRecord::new(offer.handle, position, holders.clone()).placement;
         state
-            .write_object_records(vec![(hash, record)], confirmed_at, |_| offer.clone())
+            .write_object_records(
+                vec![(hash, record)],
+                confirmed_at,
+                WriteBarrier::Immediate,
+                |_| offer.clone(),
+            )
             .await
             .is_ok()
     }

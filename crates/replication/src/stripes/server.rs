@@ -3,6 +3,7 @@
 use super::StripeStatus;
 use super::messages::*;
 use crate::TransferMeter;
+use crate::messages::TreePosition;
 use crate::objects::UploadWriter;
 use crate::state::{State, log_storage_error};
 use bytes::Bytes;
@@ -116,7 +117,7 @@ async fn handle_join_broadcast(
     state: Arc<State>,
     reader: NodeIndex,
     JoinBroadcast { handle }: JoinBroadcast,
-) -> Option<NodeList> {
+) -> Option<TreePosition> {
     Some(state.add_broadcast_reader(handle.hash, handle.size, reader))
 }
 

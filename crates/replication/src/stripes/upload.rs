@@ -142,7 +142,7 @@ impl State {
             return Ok(handle);
         }
         let offer = self.create_replica_offer(&location, position).await;
-        self.store_offers(grant, Arc::new([offer]), &Map::default()).await.map(|()| handle)
+        self.store_offers(grant, Arc::new([offer]), &Map::default(), None).await.map(|()| handle)
     }
 
     /// Stripes those of `objects` for which the policy says so, and returns the others.

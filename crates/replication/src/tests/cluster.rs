@@ -123,7 +123,7 @@ impl TestCluster {
         let (stale_view, current_view) =
             (watch::Sender::new(self.get_view()), self.view.subscribe());
         let receiver = stale_view.subscribe();
-        self.options.read_barrier = Some(ReadBarrier::new(move || {
+        self.options.read_barrier = Some(ReadBarrier::new(move |_| {
             if is_leader_reachable {
                 stale_view.send_replace(current_view.borrow().clone());
             }
@@ -140,7 +140,7 @@ impl TestCluster {
         let (local_view, current_view) =
             (Arc::new(watch::Sender::new(self.get_view())), self.view.subscribe());
         let receiver = local_view.subscribe();
-        self.options.read_barrier = Some(ReadBarrier::new(move || {
+        self.options.read_barrier = Some(ReadBarrier::new(move |_| {
             let (local_view, view) = (local_view.clone(), current_view.borrow().clone());
             Box::pin(async move {
                 sleep(delay).await;

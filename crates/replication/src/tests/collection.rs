@@ -1,4 +1,5 @@
 use super::cluster::*;
+use crate::WriteBarrier;
 use crate::objects::{ObjectRecord, Offer};
 use crate::records::Record;
 use crate::{Grant, GrantState, LocateError, ReplicationOptions, Tombstones, Unavailable};
@@ -121,6 +122,20 @@ async fn a_holder_that_missed_a_deletion_removes_its_copy_and_spreads_none() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_slow_barrier_makes_no_holder_read_its_new_copy() {
+    let count_offers = async |barrier_delay| {
+        let mut cluster = TestCluster::start(5);
+        cluster.restart_with_delayed_barriers(0, barrier_delay);
+        let replication = cluster.get_replication(0);
+        replication.store_objects(TENANT, 0, vec![create_blob(0, 100)]).await.unwrap();
+        let counts = replication.state.transport.list_method_counts();
+        let method = <crate::messages::StoreReplicas as hashfold_transport::Rpc>::METHOD;
+        counts.iter().find(|counts| counts.method == method).unwrap().request_count
+    };
+    assert_eq!(count_offers(Duration::from_secs(3)).await, count_offers(Duration::ZERO).await);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_grant_whose_bytes_were_removed_names_no_holders() {
     let (cluster, log) = TombstoneLog::start_cluster(5);
     let (replication, blob) = (cluster.get_replication(0), create_blob(0, 2 << 20));
@@ -134,7 +149,12 @@ async fn a_grant_whose_bytes_were_removed_names_no_holders() {
     let create_offer = |_| Offer::from_nodes(blob.handle(), 0, holders.clone());
     let result = replication
         .state
-        .write_object_records(vec![(get_hash(&blob), record)], Instant::now(), create_offer)
+        .write_object_records(
+            vec![(get_hash(&blob), record)],
+            Instant::now(),
+            WriteBarrier::Immediate,
+            create_offer,
+        )
         .await;
     assert_eq!(result, Err(Unavailable));
     let hashes = [get_hash(&blob)];

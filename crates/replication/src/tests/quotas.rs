@@ -127,17 +127,17 @@ async fn stored_bytes_include_the_records_on_substitutes() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn new_accountant_counts_the_uploads_in_progress() {
+async fn new_quota_coordinator_counts_the_uploads_in_progress() {
     let cluster = TestCluster::start(6);
     let position = ClusterView::find_owned_position(TENANT.0, 0);
-    let accountant = cluster.get_view().select_holders(position)[0];
-    let replication = cluster.get_replication((accountant + 1) % 6);
+    let coordinator = cluster.get_view().select_holders(position)[0];
+    let replication = cluster.get_replication((coordinator + 1) % 6);
     let slow_upload =
         replication.run_within_quota(TENANT, 1000, 1000, sleep(Duration::from_secs(60)));
     let late_upload = async {
         sleep(Duration::from_millis(500)).await;
-        cluster.crash_node(accountant);
-        cluster.set_up(accountant, false);
+        cluster.crash_node(coordinator);
+        cluster.set_up(coordinator, false);
         sleep(Duration::from_millis(500)).await;
         replication.run_within_quota(TENANT, 1000, 100, async {}).await
     };
@@ -167,7 +167,7 @@ async fn open_uploads_of_one_tenant_leave_room_for_another() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_upload_that_spans_the_restart_of_its_accountant_counts_once_it_has_ended() {
+async fn an_upload_that_spans_the_restart_of_its_quota_coordinator_counts_once_it_has_ended() {
     let mut cluster = TestCluster::start(5);
     for seed in 0..8 {
         upload_blob(&cluster, seed, 0).await.unwrap();
@@ -215,7 +215,7 @@ async fn stored_bytes_are_not_summed_from_a_disk_that_may_be_an_old_copy() {
 }
 
 /// Two overlapping uploads each need the whole quota. `inject_fault` runs between their starts,
-/// with the accountant and the node of the first.
+/// with the quota coordinator and the node of the first.
 async fn count_admitted_uploads(inject_fault: impl AsyncFn(&mut TestCluster, u32, u32)) -> usize {
     let mut cluster = TestCluster::start(5);
     let holders = cluster.get_view().select_holders(ClusterView::find_owned_position(TENANT.0, 0));
@@ -238,16 +238,17 @@ async fn count_admitted_uploads(inject_fault: impl AsyncFn(&mut TestCluster, u32
 }
 
 #[tokio::test(start_paused = true)]
-async fn concurrent_uploads_stay_within_the_quota_if_their_accountant_restarts() {
-    let upload_count = count_admitted_uploads(async |cluster, accountant, _| {
-        cluster.restart_node(accountant);
+async fn concurrent_uploads_stay_within_the_quota_if_their_quota_coordinator_restarts() {
+    let upload_count = count_admitted_uploads(async |cluster, coordinator, _| {
+        cluster.restart_node(coordinator);
         sleep(Duration::from_millis(700)).await;
     });
     assert_eq!(upload_count.await, 1);
 }
 
 #[tokio::test(start_paused = true)]
-async fn concurrent_uploads_stay_within_the_quota_if_one_loses_contact_with_the_accountant() {
+async fn concurrent_uploads_stay_within_the_quota_if_one_loses_contact_with_the_quota_coordinator()
+{
     let upload_count = count_admitted_uploads(async |cluster, _, uploader| {
         cluster.network.isolate_node(uploader);
         sleep(Duration::from_secs(11)).await;
@@ -261,7 +262,7 @@ async fn concurrent_uploads_stay_within_the_quota_if_one_loses_contact_with_the_
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_upload_resumes_once_it_reaches_its_accountant_again() {
+async fn an_upload_resumes_once_it_reaches_its_quota_coordinator_again() {
     let cluster = TestCluster::start(5);
     let holders = cluster.get_view().select_holders(ClusterView::find_owned_position(TENANT.0, 0));
     let partition = async {
@@ -313,29 +314,30 @@ async fn stored_bytes_include_the_records_that_an_unnoticed_rollback_removed_fro
     assert_eq!(cluster.get_replication(4).measure_stored_bytes(TENANT).await, Ok(10_000));
 }
 
-/// An upload through the accountant needs the whole quota, and is not polled while `fill_quota` runs.
+/// An upload through the quota coordinator needs the whole quota, and is not polled while
+/// `fill_quota` runs.
 async fn resume_paused_upload(
     fill_quota: impl AsyncFn(&TestCluster, u32),
 ) -> Result<(), QuotaError> {
     let cluster = TestCluster::start(5);
-    let accountant = select_accountant(&cluster);
+    let coordinator = select_quota_coordinator(&cluster);
     let body = sleep(Duration::from_secs(60));
     let mut upload =
-        pin!(cluster.get_replication(accountant).run_within_quota(TENANT, 1000, 1000, body));
+        pin!(cluster.get_replication(coordinator).run_within_quota(TENANT, 1000, 1000, body));
     timeout(Duration::from_millis(500), &mut upload).await.unwrap_err();
-    fill_quota(&cluster, accountant).await;
+    fill_quota(&cluster, coordinator).await;
     upload.await
 }
 
-fn select_accountant(cluster: &TestCluster) -> u32 {
+fn select_quota_coordinator(cluster: &TestCluster) -> u32 {
     cluster.get_view().select_holders(ClusterView::find_owned_position(TENANT.0, 0))[0]
 }
 
-/// Has the successor of `accountant` admit an upload, while `accountant` is marked down.
-async fn upload_through_successor(cluster: &TestCluster, accountant: u32) {
-    cluster.set_up(accountant, false);
-    upload_blob(cluster, select_accountant(cluster).into(), 0).await.unwrap();
-    cluster.set_up(accountant, true);
+/// Has the successor of `coordinator` admit an upload, while `coordinator` is marked down.
+async fn upload_through_successor(cluster: &TestCluster, coordinator: u32) {
+    cluster.set_up(coordinator, false);
+    upload_blob(cluster, select_quota_coordinator(cluster).into(), 0).await.unwrap();
+    cluster.set_up(coordinator, true);
 }
 
 #[tokio::test(start_paused = true)]
@@ -348,40 +350,40 @@ async fn a_renewal_after_the_end_of_a_reservation_does_not_admit_its_upload() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_reservation_from_before_another_accountant_does_not_admit_its_upload() {
+async fn a_reservation_from_before_another_quota_coordinator_does_not_admit_its_upload() {
     let result = resume_paused_upload(upload_through_successor).await;
     assert_eq!(result, Err(QuotaError::Unavailable));
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_paused_upload_that_still_fits_resumes_after_a_change_of_the_view() {
-    let result = resume_paused_upload(async |cluster, accountant| {
-        cluster.set_up((accountant + 1) % 5, false);
+    let result = resume_paused_upload(async |cluster, coordinator| {
+        cluster.set_up((coordinator + 1) % 5, false);
         sleep(Duration::from_secs(6)).await;
     });
     assert_eq!(result.await, Ok(()));
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_admission_is_repeated_if_another_accountant_served_during_its_read_barrier() {
+async fn an_admission_is_repeated_if_another_quota_coordinator_served_during_its_read_barrier() {
     let barrier_lock = Arc::new(tokio::sync::Mutex::new(()));
     let (mut cluster, shared_lock) = (TestCluster::start(5), barrier_lock.clone());
-    let accountant = select_accountant(&cluster);
-    cluster.options.read_barrier = Some(ReadBarrier::new(move || {
+    let coordinator = select_quota_coordinator(&cluster);
+    cluster.options.read_barrier = Some(ReadBarrier::new(move |_| {
         let lock = shared_lock.clone();
         Box::pin(async move {
             drop(lock.lock().await);
             true
         })
     }));
-    cluster.restart_node(accountant);
-    let replication = cluster.get_replication(accountant);
+    cluster.restart_node(coordinator);
+    let replication = cluster.get_replication(coordinator);
     // Leaves a measurement, so that the next admission needs only its final barrier.
     replication.run_within_quota(TENANT, 1000, 0, async {}).await.unwrap();
     let barrier_guard = barrier_lock.lock().await;
     let partition = async {
         sleep(Duration::from_millis(100)).await;
-        upload_through_successor(&cluster, accountant).await;
+        upload_through_successor(&cluster, coordinator).await;
         drop(barrier_guard);
     };
     let (result, ()) =
@@ -393,17 +395,17 @@ async fn an_admission_is_repeated_if_another_accountant_served_during_its_read_b
 async fn paused_uploads_of_one_object_do_not_admit_each_other() {
     for is_quota_used in [true, false] {
         let cluster = TestCluster::start(5);
-        let accountant = select_accountant(&cluster);
+        let coordinator = select_quota_coordinator(&cluster);
         let mut uploads = pin!(join_all([0, 1].map(|_| {
             let contents = UploadContents::from_iter([(create_blob(9, 1000).handle().hash, 1000)]);
             let body = sleep(Duration::from_secs(60));
-            cluster.get_replication(accountant).run_within_quota(TENANT, 1000, contents, body)
+            cluster.get_replication(coordinator).run_within_quota(TENANT, 1000, contents, body)
         })));
         timeout(Duration::from_millis(500), &mut uploads).await.unwrap_err();
         if is_quota_used {
-            upload_through_successor(&cluster, accountant).await;
+            upload_through_successor(&cluster, coordinator).await;
         } else {
-            cluster.set_up((accountant + 1) % 5, false);
+            cluster.set_up((coordinator + 1) % 5, false);
             sleep(Duration::from_secs(6)).await;
         }
         let results = uploads.await;
@@ -416,7 +418,7 @@ async fn a_renewal_during_a_measurement_does_not_admit_its_hash() {
     for is_same_upload in [true, false] {
         let cluster = TestCluster::start(5);
         upload_blob(&cluster, 0, 0).await.unwrap();
-        let state = &cluster.get_replication(select_accountant(&cluster)).state;
+        let state = &cluster.get_replication(select_quota_coordinator(&cluster)).state;
         let reserve_storage = |id, limit_bytes| {
             let contents = UploadContents::from_iter([(create_blob(1, 1000).handle().hash, 1000)]);
             let request = ReserveStorage { tenant: TENANT, id, limit_bytes, contents };
@@ -435,7 +437,7 @@ async fn a_renewal_during_a_measurement_does_not_admit_its_hash() {
 async fn an_admission_that_is_read_after_its_lease_is_repeated() {
     for (size_bytes, should_fit) in [(900, true), (901, false)] {
         let cluster = TestCluster::start(5);
-        let replication = cluster.get_replication((select_accountant(&cluster) + 1) % 5);
+        let replication = cluster.get_replication((select_quota_coordinator(&cluster) + 1) % 5);
         // Opens the connection, so that the first poll sends the admission.
         replication.run_within_quota(TENANT, 1000, 0, async {}).await.unwrap();
         let mut upload = pin!(replication.run_within_quota(TENANT, 1000, size_bytes, async {}));

@@ -248,6 +248,16 @@ async fn a_write_that_avoids_every_holder_still_meets_a_later_one() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_long_wait_for_the_first_view_displaces_no_record() {
+    let cluster = TestCluster::start(5);
+    let transport = cluster.get_replication(0).state.transport.clone();
+    let mut history = crate::placement::PlacementHistory::new(Default::default());
+    tokio::time::sleep(std::time::Duration::from_secs(30)).await;
+    let router = history.create_router(&cluster.get_view(), transport, || false);
+    assert!(router.has_stable_holders(0, &[]));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_write_that_misses_a_holder_with_a_failing_disk_is_displaced() {
     let cluster = TestCluster::start(7);
     let (replication, records) = (cluster.get_replication(0), create_step_records(0..1));

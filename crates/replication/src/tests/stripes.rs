@@ -350,6 +350,19 @@ async fn a_read_does_not_wait_for_a_silent_holder() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_read_from_a_slow_home_turns_to_the_shards() {
+    let cluster = start_cluster(16);
+    let blob = cluster.upload_blob(1, LARGE_BLOB_BYTES).await;
+    cluster.network.limit_link(HOME, 1 << 20);
+    let (reader, started_at) = (cluster.get_replication(5), Instant::now());
+    let location = create_location(&blob, &[HOME]);
+    let results = reader.fetch_closures(vec![location], &TransferMeter::default()).await;
+    assert!(results[0].is_ok());
+    let elapsed = started_at.elapsed();
+    assert!(elapsed < Duration::from_secs(3), "{elapsed:?} of simulated time");
+}
+
+#[tokio::test(start_paused = true)]
 async fn many_readers_of_an_uncached_blob_read_its_shards_once() {
     let cluster = start_cluster(16);
     let blob = cluster.upload_blob(1, LARGE_BLOB_BYTES).await;

@@ -188,6 +188,43 @@ async fn a_sequential_reader_gets_read_ahead_and_survives_its_source() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn many_transfers_fill_a_slow_link_without_a_long_queue() {
+    const LINK_BYTES_PER_SECOND: u32 = 40_000_000;
+    let cluster = TestCluster::start(9);
+    cluster.network.limit_link(0, LINK_BYTES_PER_SECOND);
+    let (replication, meter) = (cluster.get_replication(0), &TransferMeter::default());
+    let transfers = (1..9).map(async |source| {
+        let blob = create_blob(source.into(), 8 << 20);
+        cluster.get_node(source).store.insert_cached(blob.clone());
+        let location = create_location(&blob, &[source]);
+        match source % 2 {
+            0 => assert_eq!(replication.fetch_objects(vec![location], meter).await, [Ok(())]),
+            _ => {
+                let bytes = replication.read_range(&location, 0, u64::MAX, meter).await;
+                assert!(bytes.unwrap() == blob.bytes());
+            }
+        }
+    });
+    let (started_at, mut max_queued_bytes) = (Instant::now(), 0);
+    let sample_queue = async {
+        loop {
+            let sent = cluster.nodes.iter().map(|node| node.replication.get_health().sent_bytes);
+            max_queued_bytes = max_queued_bytes.max(sent.sum::<u64>() - meter.get_byte_count());
+            sleep(Duration::from_millis(5)).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        _ = join_all(transfers) => {}
+        () = sample_queue => unreachable!(),
+    }
+    // Without the window, it is 56 MiB.
+    assert!((8 << 20..=20 << 20).contains(&max_queued_bytes), "{max_queued_bytes}");
+    let link_bytes = started_at.elapsed().as_secs_f64() * f64::from(LINK_BYTES_PER_SECOND);
+    assert!(link_bytes < 1.05 * meter.get_byte_count() as f64, "{link_bytes}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_reader_bypasses_a_slow_forwarder() {
     const SLOW: NodeIndex = 2;
     let (cluster, blob) = (TestCluster::start(5), create_blob(0, 60 << 20));
@@ -246,4 +283,103 @@ async fn a_late_read_turns_to_another_holder_and_returns_if_that_lacks_the_objec
             }
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_with_a_slow_link_does_not_alternate_between_holders() {
+    for (size_bytes, is_range) in [(500_000, false), (2 << 20, false), (2 << 20, true)] {
+        let (cluster, blob) = (TestCluster::start(5), create_blob(1, size_bytes));
+        [1, 2]
+            .into_iter()
+            .for_each(|node| cluster.get_node(node).store.insert_cached(blob.clone()));
+        // One copy takes 10 s.
+        cluster.network.limit_link(0, size_bytes as u32 / 10);
+        let (location, meter) = (create_location(&blob, &[1, 2]), TransferMeter::default());
+        let reader = cluster.get_replication(0);
+        if is_range {
+            assert!(
+                reader.read_range(&location, 0, u64::MAX, &meter).await.unwrap() == blob.bytes()
+            );
+        } else {
+            assert_eq!(reader.fetch_objects(vec![location], &meter).await, [Ok(())]);
+        }
+        let copy_counts = list_sent_copy_counts(&cluster, &blob);
+        // One hedge, and one repetition after the hedge has timed out behind the first copy.
+        assert!(copy_counts.iter().sum::<u64>() <= 3, "{size_bytes} bytes: {copy_counts:?}");
+    }
+}
+
+/// Makes `readers` a chain in the broadcast tree of `source`, as their earlier requests would.
+fn create_chain(cluster: &TestCluster, blob: &Object, source: NodeIndex, readers: &[NodeIndex]) {
+    cluster.get_node(source).store.insert_cached(blob.clone());
+    let state = &cluster.get_replication(source).state;
+    for reader in readers {
+        state.add_broadcast_reader(blob.handle().hash, 1 << 30, *reader);
+    }
+}
+
+/// Returns the simulated time in which `reader` fetches `blob` from `source`.
+async fn measure_fetch(
+    cluster: &TestCluster,
+    blob: &Object,
+    reader: NodeIndex,
+    source: NodeIndex,
+) -> Duration {
+    let (locations, start_time) = (vec![create_location(blob, &[source])], Instant::now());
+    let meter = TransferMeter::default();
+    let results = cluster.get_replication(reader).fetch_objects(locations, &meter).await;
+    assert_eq!(results, [Ok(())], "node {reader} after {:?}", start_time.elapsed());
+    start_time.elapsed()
+}
+
+#[tokio::test(start_paused = true)]
+async fn readers_in_opposite_order_in_two_trees_do_not_wait_for_each_other() {
+    for size_bytes in [100_000, 2 << 20] {
+        for second_chain in [&[3, 2][..], &[4, 3, 2]] {
+            let (cluster, blob) = (TestCluster::start(5), create_blob(0, size_bytes));
+            create_chain(&cluster, &blob, 0, &[2, 3]);
+            create_chain(&cluster, &blob, 1, second_chain);
+            let fetches =
+                [(3, 0), (2, 1)].map(|(node, source)| measure_fetch(&cluster, &blob, node, source));
+            let durations = join_all(fetches).await;
+            // No timeout or hedge has expired by then.
+            assert!(durations.iter().all(|time| time.as_millis() < 200), "{durations:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_the_child_of_a_slow_forwarder_bypasses_it_for_a_short_object() {
+    const SLOW: NodeIndex = 2;
+    for size_bytes in [500_000, 2 << 20] {
+        let (cluster, blob) = (TestCluster::start(6), create_blob(0, size_bytes));
+        create_chain(&cluster, &blob, 0, &[1, 2, 3, 4, 5]);
+        // One copy takes 10 s.
+        cluster.network.limit_link(SLOW, size_bytes as u32 / 10);
+        let durations = join_all((1..6).map(|node| measure_fetch(&cluster, &blob, node, 0))).await;
+        assert!(durations[2..].iter().all(|time| time.as_secs() < 2), "{durations:?}");
+        let copy_counts = list_sent_copy_counts(&cluster, &blob);
+        assert_eq!(copy_counts[3..], [1, 1, 0]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_subtree_follows_its_root_to_another_holder() {
+    let (cluster, blob) = (TestCluster::start(8), create_blob(0, 20 << 20));
+    let reader = &cluster.get_replication(2).state;
+    let [first, second] = reader.rank_sources(&[0, 1])[..] else { unreachable!() };
+    create_chain(&cluster, &blob, first, &[2, 3, 4]);
+    create_chain(&cluster, &blob, second, &[5, 6, 7]);
+    cluster.network.limit_link(first, 20 << 20);
+    let fetch_root = async {
+        let (locations, meter) = (vec![create_location(&blob, &[0, 1])], TransferMeter::default());
+        assert_eq!(cluster.get_replication(2).fetch_objects(locations, &meter).await, [Ok(())]);
+    };
+    let crash_source = async {
+        sleep(Duration::from_millis(300)).await;
+        cluster.crash_node(first);
+    };
+    let subtree = join_all([3, 4].map(|node| measure_fetch(&cluster, &blob, node, first)));
+    tokio::join!(fetch_root, subtree, crash_source);
+    assert_eq!(list_sent_copy_counts(&cluster, &blob)[second as usize], 1);
 }

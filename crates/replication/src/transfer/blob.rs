@@ -4,12 +4,14 @@
 //! the next one, usually its grandparent, and switches if that is over twice as fast. Only the
 //! slow node's own child wins that race, and a lost race costs about one chunk.
 
+use super::forwarding::BLOCKED_DEPTH;
 use super::hedging::run_until;
+use super::window::ChunkPermit;
 use super::{Download, Progress, TransferMeter};
-use crate::messages::{Content, ReadChunk, ReadMode, ReadObjects};
+use crate::messages::{Content, ReadChunk, ReadMode, ReadObjects, TreePosition};
 use crate::state::{State, log_storage_error};
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::{TryStreamExt, stream::FuturesUnordered};
 use hashfold_model::{Handle, Hash, Kind, NodeIndex};
 use hashfold_store::{BlobWriter, CHUNK_BYTES, ChunkHashes, Error, Retention};
 use hashfold_transport::watch;
@@ -25,7 +27,13 @@ const MAX_RACE_INTERVAL: Duration = Duration::from_secs(8);
 
 pub enum Opening {
     ChunkHashes(ChunkHashes),
-    Redirect(hashfold_model::NodeList),
+    Redirect(TreePosition),
+}
+
+enum Reception {
+    /// The writer has every chunk.
+    Complete(BlobWriter),
+    Redirect(TreePosition),
 }
 
 enum ChunkError {
@@ -42,8 +50,10 @@ impl State {
         meter: &TransferMeter,
     ) -> Option<Download> {
         // Taken before joining a broadcast tree, so that every member of a tree makes progress.
-        let _permit = self.transfers.blob_permits.acquire().await;
-        self.download_from_sources(download, meter).await
+        let _permit = self.acquire_blob_permit(&download).await;
+        let download = self.download_from_sources(download, meter).await?;
+        download.set_depth(BLOCKED_DEPTH);
+        Some(download)
     }
 
     pub(super) async fn download_from_sources(
@@ -51,46 +61,36 @@ impl State {
         mut download: Download,
         meter: &TransferMeter,
     ) -> Option<Download> {
+        let mut may_read_shards = true;
         while let Some((node, mode)) = download.sources.pop() {
-            let wait_for_hedge = || {
-                self.wait_for_hedge((node, mode), CHUNK_BYTES, || self.list_alternatives(&download))
-            };
-            let Some(opening) =
-                run_until(self.open_blob(node, download.handle, mode), wait_for_hedge()).await
-            else {
-                self.defer_source(&mut download, node);
-                continue;
-            };
-            let chunk_hashes = match opening {
-                Some(Opening::ChunkHashes(chunk_hashes)) => chunk_hashes,
-                Some(Opening::Redirect(ancestors)) => {
-                    download.follow_redirect(node, &ancestors);
-                    continue;
+            // A forwarder may be waiting for its own source.
+            let is_hedged = may_read_shards && mode != ReadMode::Forwarded;
+            let result = tokio::select! {
+                biased;
+                result = self.download_from_source(&download, (node, mode), meter) => result,
+                location = self.wait_for_stripe_hedge(&download, node), if is_hedged => {
+                    may_read_shards = false;
+                    download = Box::pin(self.download_shards(download, &location, meter)).await?;
+                    Err(ChunkError::SlowSource)
                 }
-                None => continue,
             };
-            let alternative = download.sources.last().map(|(node, _)| *node);
-            let result = match self.open_writer(&download, &chunk_hashes).await {
-                Some(writer) => {
-                    let receiving =
-                        self.receive_blob(node, alternative, &chunk_hashes, &writer, meter);
-                    match run_until(receiving, wait_for_hedge()).await {
-                        Some(Ok(())) => {
-                            let finished =
-                                writer.finish(Some(download.handle.hash), Retention::Cached).await;
-                            log_storage_error(finished).map(drop).ok_or(ChunkError::LocalStorage)
-                        }
-                        Some(Err(error)) => Err(error),
-                        None => Err(ChunkError::SlowSource),
-                    }
-                }
-                None => Err(ChunkError::LocalStorage),
-            };
+            let is_receiving = matches!(*download.progress.borrow(), Progress::Receiving(..));
+            if mode == ReadMode::Redirectable && is_receiving {
+                // This node is a child of the source, and may have children of its own.
+                download.join_tree(&TreePosition::default());
+            }
             match result {
+                Ok(Reception::Redirect(position)) => download.follow_redirect(node, &position),
                 Err(ChunkError::Source) => {}
                 Err(ChunkError::SlowSource) => self.defer_source(&mut download, node),
-                Ok(()) | Err(ChunkError::LocalStorage) => {
-                    self.finish_download(&download, result.is_ok());
+                Ok(Reception::Complete(writer)) => {
+                    let finished =
+                        writer.finish(Some(download.handle.hash), Retention::Cached).await;
+                    self.finish_download(&download, log_storage_error(finished).is_some());
+                    return None;
+                }
+                Err(ChunkError::LocalStorage) => {
+                    self.finish_download(&download, false);
                     return None;
                 }
             }
@@ -98,14 +98,41 @@ impl State {
         Some(download)
     }
 
+    async fn download_from_source(
+        self: &Arc<Self>,
+        download: &Download,
+        (node, mode): (NodeIndex, ReadMode),
+        meter: &TransferMeter,
+    ) -> Result<Reception, ChunkError> {
+        let wait_for_hedge = || {
+            let list_alternatives = || self.list_alternatives(download);
+            self.wait_for_download_hedge(download, (node, mode), CHUNK_BYTES, list_alternatives)
+        };
+        let opening = run_until(
+            self.open_blob(node, download.handle, mode, download.get_depth()),
+            wait_for_hedge(),
+        )
+        .await;
+        let chunk_hashes = match opening.ok_or(ChunkError::SlowSource)?.ok_or(ChunkError::Source)? {
+            Opening::ChunkHashes(chunk_hashes) => chunk_hashes,
+            Opening::Redirect(position) => return Ok(Reception::Redirect(position)),
+        };
+        let writer =
+            self.open_writer(download, &chunk_hashes).await.ok_or(ChunkError::LocalStorage)?;
+        let receiving = self.receive_blob(node, download, &chunk_hashes, &writer, meter);
+        run_until(receiving, wait_for_hedge()).await.ok_or(ChunkError::SlowSource)??;
+        Ok(Reception::Complete(writer))
+    }
+
     pub(super) async fn open_blob(
         self: &Arc<Self>,
         node: NodeIndex,
         handle: Handle,
         mode: ReadMode,
+        depth: u32,
     ) -> Option<Opening> {
         let size_bytes = handle.size / CHUNK_BYTES * size_of::<Hash>() as u64;
-        let request = ReadObjects { hashes: vec![handle.hash], mode };
+        let request = ReadObjects { hashes: vec![handle.hash], mode, depths: vec![depth] };
         match self.call(node, request, size_bytes).await?.pop()? {
             Content::ChunkHashes(bytes) => {
                 let verified =
@@ -114,8 +141,8 @@ impl State {
                     |error: &Error| tracing::warn!(node, %error, "received corrupt chunk hashes");
                 verified.inspect_err(warn).ok().map(Opening::ChunkHashes)
             }
-            Content::Redirect(ancestors) if mode == ReadMode::Redirectable => {
-                Some(Opening::Redirect(ancestors))
+            Content::Redirect(position) if mode == ReadMode::Redirectable => {
+                Some(Opening::Redirect(position))
             }
             _ => None,
         }
@@ -125,12 +152,13 @@ impl State {
     pub(super) async fn identify_blob(
         &self,
         node: NodeIndex,
-        hash: Hash,
+        download: &Download,
         chunk_hashes: Bytes,
         meter: &TransferMeter,
     ) -> Option<Handle> {
         let last_index = (chunk_hashes.len() / size_of::<Hash>()).checked_sub(1)? as u64;
-        let chunk = self.request_chunk(node, hash, last_index, meter).await?;
+        let (hash, depth) = (download.handle.hash, download.get_depth());
+        let chunk = self.request_chunk(node, hash, last_index, depth, meter).await?;
         let size = last_index * CHUNK_BYTES + chunk.len() as u64;
         let handle = Handle { kind: Kind::Blob, size, hash };
         let verify_size =
@@ -155,19 +183,23 @@ impl State {
         Some(writer)
     }
 
-    /// Receives the missing chunks from `node`, unless `alternative` proves much faster.
+    /// Receives the missing chunks from `node`, unless the download's next source proves much faster.
     async fn receive_blob(
         &self,
         node: NodeIndex,
-        alternative: Option<NodeIndex>,
+        download: &Download,
         chunk_hashes: &ChunkHashes,
         writer: &BlobWriter,
         meter: &TransferMeter,
     ) -> Result<(), ChunkError> {
         let (hash, chunk_count) = (chunk_hashes.handle().hash, chunk_hashes.chunk_count());
-        let receive_chunk = |node: NodeIndex, index: u64| async move {
-            let bytes =
-                self.request_chunk(node, hash, index, meter).await.ok_or(ChunkError::Source)?;
+        let (window, depth) = (&self.transfers.chunk_window, download.get_depth());
+        let receive_chunk = |node: NodeIndex, index: u64, permit: ChunkPermit| async move {
+            let bytes = self
+                .request_chunk(node, hash, index, depth, meter)
+                .await
+                .ok_or(ChunkError::Source)?;
+            permit.record_arrival();
             let writer = writer.clone();
             match self.tasks.run_blocking(move || writer.write_chunk(index, bytes)).await {
                 Err(error @ (Error::HashMismatch { .. } | Error::InvalidChunk(_))) => {
@@ -179,19 +211,26 @@ impl State {
         };
         let next_index = AtomicU64::new(0);
         let received_count = watch::Sender::new(0);
-        let receive_chunks = || async {
-            while let index = next_index.fetch_add(1, Relaxed)
-                && index < chunk_count
-            {
-                if !writer.has_chunk(index) {
-                    receive_chunk(node, index).await?;
-                    received_count.send_modify(|count| *count += 1);
+        let receive_chunks = async {
+            let mut requests = FuturesUnordered::new();
+            loop {
+                while (requests.is_empty()
+                    || requests.len() < CHUNKS_IN_FLIGHT && window.has_room())
+                    && let index = next_index.fetch_add(1, Relaxed)
+                    && index < chunk_count
+                {
+                    if !writer.has_chunk(index) {
+                        requests.push(receive_chunk(node, index, window.add_request()));
+                    }
                 }
+                if requests.try_next().await?.is_none() {
+                    return Ok(());
+                }
+                received_count.send_modify(|count| *count += 1);
             }
-            Ok(())
         };
         let race_alternative = async {
-            let alternative = alternative?;
+            let (alternative, _) = *download.sources.last()?;
             let mut interval = MIN_RACE_INTERVAL;
             loop {
                 sleep(interval).await;
@@ -202,7 +241,7 @@ impl State {
                 (indexes.len() == RACE_CHUNK_COUNT).then_some(())?;
                 let receive_from_alternative = async {
                     for index in indexes {
-                        receive_chunk(alternative, index).await.ok()?;
+                        receive_chunk(alternative, index, window.add_request()).await.ok()?;
                     }
                     Some(())
                 };
@@ -217,7 +256,7 @@ impl State {
         };
         tokio::select! {
             biased;
-            result = try_join_all((0..CHUNKS_IN_FLIGHT).map(|_| receive_chunks())) => result?,
+            result = receive_chunks => result?,
             Some(()) = race_alternative => return Err(ChunkError::SlowSource),
         };
         Ok(())
@@ -229,12 +268,13 @@ impl State {
         node: NodeIndex,
         hash: Hash,
         index: u64,
+        depth: u32,
         meter: &TransferMeter,
     ) -> Option<Bytes> {
         // The timeout must cover the chunks that are queued on the link ahead of this one.
         let size_bytes = 16 * CHUNKS_IN_FLIGHT as u64 * CHUNK_BYTES;
         let request_time = Instant::now();
-        let bytes = self.call(node, ReadChunk { hash, index }, size_bytes).await?;
+        let bytes = self.call(node, ReadChunk { hash, index, depth }, size_bytes).await?;
         self.transfers.speeds.lock().record_reply(node, request_time, bytes.len() as u64);
         self.transfers.count_received_bytes(meter, bytes.len());
         Some(bytes)

@@ -4,6 +4,7 @@
 //! while a further child slows the parent's link for the whole object. So a long blob forms a
 //! chain, and a short one a shallow tree.
 
+use crate::messages::TreePosition;
 use hashfold_model::{Hash, Map, NodeIndex, NodeList};
 use hashfold_store::CHUNK_BYTES;
 use smallvec::{SmallVec, smallvec};
@@ -22,6 +23,8 @@ struct Vertex {
     /// An index into the tree's vertices, lower than this vertex's own.
     parent: u32,
     child_count: u8,
+    /// The number of edges from the source.
+    level: u32,
     /// The expected delay behind the source, in transfers of one chunk.
     delay: u32,
 }
@@ -38,20 +41,21 @@ pub struct BroadcastTrees {
 }
 
 impl BroadcastTrees {
-    /// Returns the nearest live ancestors of `reader`, parent first, without the source.
+    /// A `reader` that is already in the tree keeps its position.
     pub fn add_reader(
         &mut self,
         hash: Hash,
         size_bytes: u64,
         reader: NodeIndex,
         is_live: impl Fn(NodeIndex) -> bool,
-    ) -> NodeList {
+    ) -> TreePosition {
         if self.current.len() >= TREES_PER_GENERATION {
             self.previous = std::mem::take(&mut self.current);
         }
         let now = Instant::now();
         let (tree, requested_at) = self.current.entry(hash).or_insert_with(|| {
-            let source = Vertex { node: NodeIndex::MAX, parent: 0, child_count: 0, delay: 0 };
+            let source =
+                Vertex { node: NodeIndex::MAX, parent: 0, child_count: 0, level: 0, delay: 0 };
             self.previous.remove(&hash).unwrap_or_else(|| (smallvec![source], now))
         });
         if now - std::mem::replace(requested_at, now) > MAX_IDLE_DURATION {
@@ -73,17 +77,17 @@ impl BroadcastTrees {
                     index => break index.unwrap_or(0),
                 }
             };
-            let delay = get_delay(&tree[parent]);
+            let (level, delay) = (tree[parent].level + 1, get_delay(&tree[parent]));
             tree[parent].child_count = MAX_CHILD_COUNT.min(tree[parent].child_count + 1);
-            tree.push(Vertex { node: reader, parent: parent as u32, child_count: 0, delay });
+            tree.push(Vertex { node: reader, parent: parent as u32, child_count: 0, level, delay });
             tree.len() - 1
         });
-        let mut ancestors = NodeList::new();
+        let (depth, mut ancestors) = (tree[index].level - 1, NodeList::new());
         while tree[index].parent != 0 && ancestors.len() < MAX_ANCESTOR_COUNT {
             index = tree[index].parent as usize;
             ancestors.extend(Some(tree[index].node).filter(|node| is_live(*node)));
         }
-        ancestors
+        TreePosition { depth, ancestors }
     }
 }
 
@@ -95,7 +99,7 @@ mod tests {
     fn plan_tree(size_bytes: u64, reader_count: u32) -> Vec<Option<NodeIndex>> {
         let mut trees = BroadcastTrees::default();
         let mut add_reader =
-            |reader| trees.add_reader(Hash::default(), size_bytes, reader, |_| true);
+            |reader| trees.add_reader(Hash::default(), size_bytes, reader, |_| true).ancestors;
         (0..reader_count).map(|reader| add_reader(reader).first().copied()).collect()
     }
 
@@ -120,7 +124,7 @@ mod tests {
     fn a_dead_reader_gets_no_children_and_a_repeated_reader_keeps_its_parent() {
         let mut trees = BroadcastTrees::default();
         let mut add_reader =
-            |reader| trees.add_reader(Hash::default(), 1 << 30, reader, |node| node != 1);
+            |reader| trees.add_reader(Hash::default(), 1 << 30, reader, |node| node != 1).ancestors;
         assert_eq!(add_reader(0)[..], []);
         assert_eq!(add_reader(1)[..], [0]);
         assert!(!add_reader(2).contains(&1));

@@ -1,5 +1,6 @@
 //! Searches for objects in three stages: the caller's hints, the object records, and every node.
 
+use super::forwarding::ROOT_DEPTH;
 use super::{Download, DownloadEntry, Progress, TransferMeter};
 use crate::messages::ReadMode;
 use crate::objects::ObjectRecord;
@@ -73,12 +74,15 @@ impl State {
                 Entry::Vacant(_) if self.store.find_handle(&handle.hash).is_some() => continue,
                 Entry::Vacant(entry) => {
                     let (progress, receiver) = watch::channel(Progress::Searching);
-                    let mut download = Download { handle, sources: Default::default(), progress };
+                    let (depth, sources) = (watch::Sender::new(ROOT_DEPTH), Default::default());
+                    let deferred_sources = NodeList::new();
+                    let mut download =
+                        Download { handle, sources, deferred_sources, progress, depth };
                     self.set_sources(&mut download, &holders);
+                    let (depth, added_sources) = (download.depth.subscribe(), NodeList::new());
                     downloads.push(download);
-                    let added_sources = NodeList::new();
                     entry
-                        .insert(DownloadEntry { progress: receiver, added_sources })
+                        .insert(DownloadEntry { progress: receiver, depth, added_sources })
                         .progress
                         .clone()
                 }
@@ -141,7 +145,7 @@ impl State {
 
     /// The peers among `nodes` that may answer, best first. Each reader ranks sources differently, which
     /// spreads the load, but ranks them the same for all objects, which keeps its batches large.
-    pub(super) fn rank_sources(&self, nodes: &[NodeIndex]) -> NodeList {
+    pub fn rank_sources(&self, nodes: &[NodeIndex]) -> NodeList {
         let mut nodes: NodeList =
             nodes.iter().copied().filter(|node| self.may_answer(*node)).collect();
         let (is_slow, view) = (self.create_slowness_predicate(), self.get_view());
@@ -158,6 +162,7 @@ impl State {
     fn set_sources(&self, download: &mut Download, nodes: &[NodeIndex]) {
         let mode =
             if self.options.pulls_from_holders { ReadMode::Direct } else { ReadMode::Redirectable };
+        download.set_depth(ROOT_DEPTH);
         download.sources =
             self.rank_sources(nodes).iter().rev().map(|node| (*node, mode)).collect();
     }

@@ -16,6 +16,8 @@ const MIN_HEDGE_DELAY: Duration = Duration::from_millis(50);
 const DEFAULT_HEDGE_DELAY: Duration = Duration::from_secs(1);
 /// The time of a shorter reply is mostly latency.
 const MIN_BULK_BYTES: u64 = 64 << 10;
+/// Fewer bytes may fit the burst of a rate limiter, and so arrive many times faster than its rate.
+const MIN_RATE_BYTES: u64 = 1 << 20;
 const SAMPLE_COUNT: usize = 64;
 /// A source that lost a read is ranked last for this long.
 const DEMOTION_DURATION: Duration = Duration::from_secs(5);
@@ -101,7 +103,11 @@ impl SourceSpeeds {
         self.estimate_rate(node).inspect(|_| self.report_time = Some(Instant::now()))
     }
 
+    /// `None` until the sources other than `excluded_node` have sent `MIN_RATE_BYTES` in bulk replies.
     pub fn estimate_rate(&self, excluded_node: NodeIndex) -> Option<u64> {
+        let [_, bulk_samples] = &self.samples;
+        let others = bulk_samples.iter().filter(|sample| sample.node != excluded_node);
+        (others.map(|sample| sample.size_bytes).sum::<u64>() >= MIN_RATE_BYTES).then_some(())?;
         let duration = self.predict_duration(excluded_node, MIN_BULK_BYTES)?;
         Some((MIN_BULK_BYTES as f64 / duration.as_secs_f64()) as u64)
     }
@@ -171,10 +177,12 @@ impl State {
         }
     }
 
+    /// If every source is late, the reader's own link is slow, and each hedge queues another copy on it.
     pub(super) fn list_alternatives(&self, download: &Download) -> NodeList {
         let downloads = self.transfers.downloads.lock();
         let added = downloads.get(&download.handle.hash).into_iter().flat_map(|e| &e.added_sources);
-        download.sources.iter().map(|(node, _)| node).chain(added).copied().collect()
+        let nodes = download.sources.iter().map(|(node, _)| node).chain(added).copied();
+        nodes.filter(|node| !download.deferred_sources.contains(node)).collect()
     }
 
     /// Makes `node` the download's last source, since the others may lack the object.
@@ -185,6 +193,7 @@ impl State {
         download.sources.extend(added.into_iter().rev().map(|node| (node, ReadMode::Direct)));
         download.sources.retain(|(other, _)| *other != node);
         download.sources.insert(0, (node, ReadMode::Direct));
+        download.deferred_sources.push(node);
     }
 }
 
@@ -203,6 +212,21 @@ mod tests {
             sleep(Duration::from_millis(100)).await;
             assert_eq!(speeds.is_late(2, request_time, size_bytes), is_expected_late);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn burst_yields_no_rate() {
+        let mut speeds = SourceSpeeds::default();
+        for (size_bytes, duration_ms, expected_mb_per_second) in
+            [(200_000, 2, None), (1_000_000, 98, Some(12))]
+        {
+            let request_time = Instant::now();
+            sleep(Duration::from_millis(duration_ms)).await;
+            speeds.record_reply(1, request_time, size_bytes);
+            let rate = speeds.estimate_rate(0).map(|rate| (rate as f64 / 1e6).round() as u64);
+            assert_eq!(rate, expected_mb_per_second, "size_bytes = {size_bytes}");
+        }
+        assert_eq!(speeds.estimate_rate(1), None);
     }
 
     #[tokio::test(start_paused = true)]

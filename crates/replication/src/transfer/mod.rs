@@ -7,6 +7,7 @@ mod blob;
 mod broadcast;
 mod closure;
 mod fetch;
+mod forwarding;
 mod hedging;
 mod link_probes;
 mod query;
@@ -15,11 +16,11 @@ mod server;
 mod small;
 mod streamed;
 mod stripes;
+mod window;
 
 pub use server::register_handlers;
 
-use crate::messages::ReadMode;
-use hashfold_model::{Handle, Hash, Kind, Map, NodeIndex, NodeList};
+use hashfold_model::{Handle, Hash, Kind, Map, NodeList};
 use hashfold_store::{BlobWriter, ChunkHashes};
 use hashfold_transport::watch;
 use parking_lot::Mutex;
@@ -61,6 +62,7 @@ pub struct TransferState {
     search_queue: query::SearchQueue,
     small_object_window: Semaphore,
     blob_permits: Semaphore,
+    chunk_window: window::ChunkWindow,
     pub sent_bytes: TransferMeter,
     pub received_bytes: TransferMeter,
 }
@@ -76,6 +78,7 @@ impl Default for TransferState {
             search_queue: Default::default(),
             small_object_window: Semaphore::new(SMALL_OBJECT_WINDOW_BYTES),
             blob_permits: Semaphore::new(CONCURRENT_BLOB_COUNT),
+            chunk_window: Default::default(),
             sent_bytes: TransferMeter::default(),
             received_bytes: TransferMeter::default(),
         }
@@ -102,6 +105,7 @@ enum Progress {
 /// What other tasks see of a [`Download`].
 struct DownloadEntry {
     progress: watch::Receiver<Progress>,
+    depth: watch::Receiver<u32>,
     /// Holders that became known after the download began.
     added_sources: NodeList,
 }
@@ -110,17 +114,9 @@ struct DownloadEntry {
 struct Download {
     handle: Handle,
     sources: hedging::Sources,
+    /// The sources that were late. No hedge returns to them.
+    deferred_sources: NodeList,
     progress: watch::Sender<Progress>,
-}
-
-impl Download {
-    /// Asks the ancestors in turn, and `source` itself if they all fail.
-    fn follow_redirect(&mut self, source: NodeIndex, ancestors: &[NodeIndex]) {
-        self.sources.push((source, ReadMode::Direct));
-        self.add_ancestors(ancestors);
-    }
-
-    fn add_ancestors(&mut self, ancestors: &[NodeIndex]) {
-        self.sources.extend(ancestors.iter().rev().map(|node| (*node, ReadMode::Forwarded)));
-    }
+    /// Orders the waits among the readers of the object. See [`forwarding`].
+    depth: watch::Sender<u32>,
 }

@@ -6,6 +6,7 @@
 use super::TransferMeter;
 use super::blob::Opening;
 use super::fetch::SearchStage;
+use super::forwarding::ROOT_DEPTH;
 use super::hedging::run_until;
 use crate::Missing;
 use crate::messages::ReadMode;
@@ -13,7 +14,7 @@ use crate::state::{State, log_storage_error};
 use crate::stripes::StripeReader;
 use bytes::{Bytes, BytesMut};
 use futures::future::Shared;
-use futures::{FutureExt, StreamExt, channel::oneshot, stream};
+use futures::{FutureExt, channel::oneshot};
 use hashfold_model::{Handle, Hash, Location, NodeIndex, NodeList};
 use hashfold_store::{CHUNK_BYTES, ChunkHashes, is_large_blob};
 use std::{collections::VecDeque, ops::Range, sync::Arc};
@@ -152,10 +153,14 @@ impl State {
         let mut stages = SearchStage::ALL.into_iter();
         loop {
             let mut sources = self.rank_sources(&nodes);
+            // The sources that were late follow these, and no hedge returns to them.
+            let mut untried_count = sources.len();
             while !sources.is_empty() {
                 let node = sources.remove(0);
+                untried_count = untried_count.saturating_sub(1);
                 let read = async {
-                    let opening = self.open_blob(node, blob.handle, ReadMode::Direct).await?;
+                    let opening =
+                        self.open_blob(node, blob.handle, ReadMode::Direct, ROOT_DEPTH).await?;
                     let Opening::ChunkHashes(chunk_hashes) = opening else { return None };
                     self.read_remote_range(
                         Source { origin: Origin::Node(node), chunk_hashes },
@@ -165,8 +170,9 @@ impl State {
                     )
                     .await
                 };
+                let list_untried = || sources[..untried_count].into();
                 let hedge =
-                    self.wait_for_hedge((node, ReadMode::Direct), CHUNK_BYTES, || sources.clone());
+                    self.wait_for_hedge((node, ReadMode::Direct), CHUNK_BYTES, list_untried);
                 match run_until(read, hedge).await {
                     Some(Some(bytes)) => return Ok(bytes),
                     Some(None) => {}
@@ -228,19 +234,17 @@ impl State {
             let mut cache = self.transfers.ranges.lock();
             cache.insert_blob(OpenBlob { source: source.clone(), run: run_start..range.end });
         }
-        let mut chunks = stream::iter(indexes.clone())
-            .map(|index| {
-                let chunk = self.start_chunk(&source, index, meter);
-                if index + 1 == indexes.end {
-                    (indexes.end..read_ahead_end)
-                        .for_each(|index| _ = self.start_chunk(&source, index, meter));
-                }
-                chunk
-            })
-            .buffered(MAX_READ_AHEAD_CHUNK_COUNT as usize);
-        let mut parts = Vec::new();
+        let (mut chunks, mut parts, mut next_index) = (VecDeque::new(), Vec::new(), indexes.start);
         for index in indexes.clone() {
-            let chunk = chunks.next().await?.ok()?;
+            let end = match index + MAX_READ_AHEAD_CHUNK_COUNT {
+                end if end < indexes.end => end,
+                _ => read_ahead_end,
+            };
+            while chunks.is_empty() || next_index < end && self.transfers.chunk_window.has_room() {
+                chunks.push_back(self.start_chunk(&source, next_index, meter));
+                next_index += 1;
+            }
+            let chunk = chunks.pop_front()?.await.ok()?;
             parts.push(slice_chunk(&chunk, index, range));
         }
         // Only a chunk that was read in part is likely to be read again.
@@ -277,16 +281,18 @@ impl State {
         drop(cache);
         let (state, Source { origin, chunk_hashes }, meter) =
             (self.clone(), source.clone(), meter.clone());
+        let permit = self.transfers.chunk_window.add_request();
         self.tasks.spawn(async move {
             let (node, bytes) = match &origin {
                 Origin::Node(node) => {
-                    (Some(*node), state.request_chunk(*node, hash, index, &meter).await)
+                    (Some(*node), state.request_chunk(*node, hash, index, ROOT_DEPTH, &meter).await)
                 }
                 Origin::Stripe(reader) => {
                     (None, Box::pin(state.read_striped_chunk(reader, index, &meter)).await)
                 }
             };
             let Some(bytes) = bytes else { return };
+            permit.record_arrival();
             let verify = move || chunk_hashes.verify_chunk(index, &bytes).map(|()| bytes);
             match state.tasks.run_blocking(verify).await {
                 Ok(bytes) => _ = sender.send(bytes),

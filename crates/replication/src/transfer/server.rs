@@ -1,11 +1,12 @@
 //! Serves objects and chunks to other nodes, also while they are still arriving here.
 
-use super::{Progress, estimate_length};
-use crate::messages::{Content, FindObjects, ReadChunk, ReadMode, ReadObjects};
+use super::forwarding::ROOT_DEPTH;
+use super::{DownloadEntry, Progress, estimate_length};
+use crate::messages::{Content, FindObjects, ReadChunk, ReadMode, ReadObjects, TreePosition};
 use crate::state::{State, log_storage_error};
 use bytes::Bytes;
 use futures::future::select_all;
-use hashfold_model::{Hash, Kind, NodeIndex, NodeList};
+use hashfold_model::{Hash, Kind, NodeIndex};
 use hashfold_store::is_large_blob;
 use hashfold_transport::watch;
 use std::{sync::Arc, time::Duration};
@@ -27,62 +28,95 @@ pub fn register_handlers(state: &Arc<State>) {
 async fn handle_read_objects(
     state: Arc<State>,
     reader: NodeIndex,
-    ReadObjects { hashes, mode }: ReadObjects,
+    ReadObjects { hashes, mode, depths }: ReadObjects,
 ) -> Option<Vec<Content>> {
     state.transfers.link.lock().record_request(reader);
-    if mode == ReadMode::Forwarded {
+    let forwarded = hashes.iter().zip(&depths).filter(|_| mode == ReadMode::Forwarded);
+    let downloads: Option<Vec<_>> =
+        forwarded.map(|(hash, depth)| state.find_download(hash, *depth)).collect();
+    if let Some(downloads) = downloads.filter(|downloads| !downloads.is_empty()) {
         // Waiting for all objects could deadlock, since their trees order the nodes differently.
-        let downloads: Option<Vec<_>> =
-            hashes.iter().map(|hash| state.find_download(hash)).collect();
-        if let Some(downloads) = downloads.filter(|downloads| !downloads.is_empty()) {
-            let waits = downloads.into_iter().map(|mut progress| {
-                Box::pin(async move {
-                    _ = progress
-                        .wait_for(|progress| !matches!(progress, Progress::Searching))
-                        .await;
-                })
-            });
-            timeout(FORWARDING_TIMEOUT, select_all(waits)).await.ok()?;
-        }
+        let waits = downloads.into_iter().map(|download| {
+            Box::pin(
+                download.wait_for_progress(|progress| !matches!(progress, Progress::Searching)),
+            )
+        });
+        timeout(FORWARDING_TIMEOUT, select_all(waits)).await.ok()?;
     }
     // A longer list is off the async threads whatever its objects' sizes.
     let handles = hashes.iter().take(64).map(|hash| state.store.find_handle(hash));
     let size_bytes = handles.map(|handle| 1024 + handle.as_ref().map_or(0, estimate_length)).sum();
     let read_objects = move |state: &Arc<State>| {
         let mut reply_bytes = 0;
-        let read_object = |hash| {
+        let read_object = |(index, hash)| {
             if reply_bytes >= MAX_REPLY_BYTES {
                 return Content::Deferred;
             }
-            let content = state.read_content(hash, reader, mode).unwrap_or(Content::Absent);
+            let depth = depths.get(index).copied().unwrap_or(ROOT_DEPTH);
+            let content = state.read_content(hash, reader, mode, depth).unwrap_or(Content::Absent);
             if let Content::Object(_, bytes) = &content {
                 reply_bytes += bytes.len() as u64;
                 state.transfers.sent_bytes.add_bytes(bytes.len());
             }
             content
         };
-        hashes.iter().map(read_object).collect()
+        hashes.iter().enumerate().map(read_object).collect()
     };
     Some(state.run_work(size_bytes, read_objects).await)
 }
 
-impl State {
-    fn find_download(&self, hash: &Hash) -> Option<watch::Receiver<Progress>> {
-        self.transfers.downloads.lock().get(hash).map(|entry| entry.progress.clone())
+/// A download of this node, as a request sees it.
+struct ForwardedDownload {
+    progress: watch::Receiver<Progress>,
+    depth: watch::Receiver<u32>,
+    reader_depth: u32,
+}
+
+impl ForwardedDownload {
+    fn may_reader_wait(&self) -> bool {
+        *self.depth.borrow() < self.reader_depth
     }
 
-    /// Returns the nearest live ancestors of `reader` in the object's broadcast tree.
-    pub fn add_broadcast_reader(&self, hash: Hash, size_bytes: u64, reader: NodeIndex) -> NodeList {
+    /// Also returns as soon as the reader may not wait for this download.
+    async fn wait_for_progress(mut self, predicate: impl FnMut(&Progress) -> bool) {
+        tokio::select! {
+            biased;
+            _ = self.progress.wait_for(predicate) => {}
+            _ = self.depth.wait_for(|depth| *depth >= self.reader_depth) => {}
+        }
+    }
+}
+
+impl State {
+    fn find_download(&self, hash: &Hash, reader_depth: u32) -> Option<ForwardedDownload> {
+        let downloads = self.transfers.downloads.lock();
+        let DownloadEntry { progress, depth, .. } = downloads.get(hash)?;
+        Some(ForwardedDownload { progress: progress.clone(), depth: depth.clone(), reader_depth })
+    }
+
+    pub fn add_broadcast_reader(
+        &self,
+        hash: Hash,
+        size_bytes: u64,
+        reader: NodeIndex,
+    ) -> TreePosition {
         let view = self.get_view();
         let is_live = |node| view.is_up(node) && self.transport.is_reachable(node);
         self.transfers.trees.lock().add_reader(hash, size_bytes, reader, is_live)
     }
 
-    fn read_content(&self, hash: &Hash, reader: NodeIndex, mode: ReadMode) -> Option<Content> {
+    fn read_content(
+        &self,
+        hash: &Hash,
+        reader: NodeIndex,
+        mode: ReadMode,
+        reader_depth: u32,
+    ) -> Option<Content> {
         if mode == ReadMode::Forwarded
-            && let Some(progress) = self.find_download(hash)
+            && let Some(download) = self.find_download(hash, reader_depth)
+            && download.may_reader_wait()
         {
-            match &*progress.borrow() {
+            match &*download.progress.borrow() {
                 Progress::Searching => return Some(Content::Deferred),
                 Progress::Receiving(chunk_hashes, _) => {
                     return Some(Content::ChunkHashes(chunk_hashes.bytes().clone()));
@@ -96,9 +130,9 @@ impl State {
         let object = if handle.kind == Kind::Blob { None } else { Some(read_object()?) };
         let size_bytes = object.as_ref().map_or(handle.size, |object| object.bytes().len() as u64);
         if mode == ReadMode::Redirectable && size_bytes >= MIN_BROADCAST_BYTES {
-            let ancestors = self.add_broadcast_reader(*hash, size_bytes, reader);
-            if !ancestors.is_empty() {
-                return Some(Content::Redirect(ancestors));
+            let position = self.add_broadcast_reader(*hash, size_bytes, reader);
+            if !position.ancestors.is_empty() {
+                return Some(Content::Redirect(position));
             }
         }
         if is_large_blob(&handle) {
@@ -112,21 +146,23 @@ impl State {
 async fn handle_read_chunk(
     state: Arc<State>,
     reader: NodeIndex,
-    ReadChunk { hash, index }: ReadChunk,
+    ReadChunk { hash, index, depth }: ReadChunk,
 ) -> Option<Bytes> {
     state.transfers.link.lock().record_request(reader);
-    let download = state.find_download(&hash).and_then(|progress| {
-        let Progress::Receiving(_, writer) = progress.borrow().clone() else { return None };
-        Some((progress, writer))
+    let download = state.find_download(&hash, depth).and_then(|download| {
+        let Progress::Receiving(_, writer) = download.progress.borrow().clone() else {
+            return None;
+        };
+        Some((download, writer))
     });
     let mut partial_blob = None;
-    if let Some((mut progress, writer)) = download {
+    if let Some((download, writer)) = download {
         let is_finished = |progress: &Progress| matches!(progress, Progress::Finished { .. });
         let wait_for_chunk = async {
             tokio::select! {
                 biased;
                 () = writer.wait_for_chunk(index) => true,
-                _ = progress.wait_for(is_finished) => false,
+                () = download.wait_for_progress(is_finished) => false,
             }
         };
         let has_chunk = timeout(FORWARDING_TIMEOUT, wait_for_chunk).await.ok()?;

@@ -1,6 +1,7 @@
 //! Downloads small objects in batches, one message for each source and few megabytes.
 
 use super::fetch::create_placeholder;
+use super::forwarding::BLOCKED_DEPTH;
 use super::hedging::run_until;
 use super::{Download, TransferMeter, estimate_length};
 use crate::messages::{Content, ReadMode, ReadObjects};
@@ -35,6 +36,9 @@ impl State {
             for mut download in unassigned {
                 let is_small = !is_large_blob(&download.handle);
                 let Some(source) = is_small.then(|| download.sources.pop()).flatten() else {
+                    if is_small {
+                        download.set_depth(BLOCKED_DEPTH);
+                    }
                     failed.push(download);
                     continue;
                 };
@@ -69,11 +73,18 @@ impl State {
         let _permits = self.transfers.small_object_window.acquire_many(permit_count).await;
 
         let hashes = downloads.iter().map(|download| download.handle.hash).collect();
-        let (request_time, call) =
-            (Instant::now(), self.call(node, ReadObjects { hashes, mode }, size_bytes));
+        let forwarded = downloads.iter().filter(|_| mode == ReadMode::Forwarded);
+        let request =
+            ReadObjects { hashes, mode, depths: forwarded.map(Download::get_depth).collect() };
+        let (request_time, call) = (Instant::now(), self.call(node, request, size_bytes));
         let list_alternatives =
             || downloads.iter().flat_map(|download| self.list_alternatives(download)).collect();
-        let hedge = self.wait_for_hedge((node, mode), size_bytes, list_alternatives);
+        let hedge = self.wait_for_download_hedge(
+            &downloads[0],
+            (node, mode),
+            size_bytes,
+            list_alternatives,
+        );
         let Some(reply) = run_until(call, hedge).await else {
             downloads.iter_mut().for_each(|download| self.defer_source(download, node));
             return downloads;
@@ -88,7 +99,7 @@ impl State {
             let hash = download.handle.hash;
             if let Content::ChunkHashes(bytes) = content
                 && download.handle == create_placeholder(hash)
-                && let Some(handle) = self.identify_blob(node, hash, bytes.clone(), meter).await
+                && let Some(handle) = self.identify_blob(node, download, bytes.clone(), meter).await
             {
                 download.handle = handle;
                 // This node has already joined the blob's broadcast tree.
@@ -122,8 +133,8 @@ impl State {
                             }
                         }
                     }
-                    Content::Redirect(ancestors) if mode == ReadMode::Redirectable => {
-                        download.follow_redirect(node, &ancestors);
+                    Content::Redirect(position) if mode == ReadMode::Redirectable => {
+                        download.follow_redirect(node, &position);
                     }
                     Content::Deferred => download.sources.push((node, mode)),
                     _ => {}

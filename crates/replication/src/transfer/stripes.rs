@@ -1,11 +1,18 @@
 //! Downloads striped blobs of which no node has supplied a plain copy.
 
+use super::forwarding::{BLOCKED_DEPTH, ROOT_DEPTH};
 use super::{Download, TransferMeter};
+use crate::objects::ObjectRecord;
 use crate::state::State;
 use crate::stripes::StripeLocation;
-use hashfold_model::Object;
+use hashfold_model::{Handle, NodeIndex, Object};
 use hashfold_store::is_large_blob;
-use std::sync::Arc;
+use std::{future::pending, sync::Arc, time::Duration};
+use tokio::time::sleep;
+
+/// A home is slow if its reader receives less than `MIN_BYTES_PER_INTERVAL` in this time.
+const HOME_CHECK_INTERVAL: Duration = Duration::from_millis(400);
+const MIN_BYTES_PER_INTERVAL: u64 = 4 << 20;
 
 impl State {
     /// Returns `download` if it is not finished.
@@ -18,11 +25,49 @@ impl State {
         let Some(location) = location else { return Some(download) };
         download.handle = location.stripe.handle;
         // Taken before joining a broadcast tree, so that every member of a tree makes progress.
-        let _permit = self.transfers.blob_permits.acquire().await;
+        let _permit = self.acquire_blob_permit(&download).await;
+        download.set_depth(ROOT_DEPTH);
         if is_large_blob(&download.handle) && !self.options.pulls_from_holders {
-            download.add_ancestors(&self.join_broadcast(&location.stripe).await);
+            download.join_tree(&self.join_broadcast(&location.stripe).await);
             download = self.download_from_sources(download, meter).await?;
         }
+        self.download_shards(download, location, meter).await
+    }
+
+    /// Returns the blob's stripe once `source`, which has its only plain copy, proves slow.
+    pub(super) async fn wait_for_stripe_hedge(
+        self: &Arc<Self>,
+        download: &Download,
+        source: NodeIndex,
+    ) -> StripeLocation {
+        let Handle { hash, size, .. } = download.handle;
+        if !download.sources.is_empty() || size < self.get_storage_policy().min_striped_bytes {
+            return pending().await;
+        }
+        // If all of this node's reads together are that slow, its own link is not the cause.
+        let count_bytes = || self.transfers.received_bytes.get_byte_count();
+        while !self.list_slow_nodes().contains(&source) {
+            let expected_bytes = count_bytes() + MIN_BYTES_PER_INTERVAL;
+            sleep(HOME_CHECK_INTERVAL).await;
+            if count_bytes() < expected_bytes {
+                break;
+            }
+        }
+        let record = self.read_records::<ObjectRecord>(&[hash]).await.pop().flatten();
+        let Some(location) = record.and_then(|record| record.locate_stripe(hash)) else {
+            return pending().await;
+        };
+        tracing::trace!(target: "mechanism", source, "hedged read");
+        location
+    }
+
+    /// Returns `download` if it is not finished.
+    pub(super) async fn download_shards(
+        self: &Arc<Self>,
+        download: Download,
+        location: &StripeLocation,
+        meter: &TransferMeter,
+    ) -> Option<Download> {
         let receiving = async {
             let reader = self.open_stripe(location).await?;
             if !is_large_blob(&download.handle) {
@@ -37,6 +82,7 @@ impl State {
             self.receive_stripe(&reader, &writer, meter).await
         };
         if receiving.await.is_none() {
+            download.set_depth(BLOCKED_DEPTH);
             return Some(download);
         }
         self.finish_download(&download, true);

@@ -5,7 +5,6 @@ use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::fd::{AsRawFd, FromRawFd};
-use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
@@ -105,7 +104,7 @@ impl Region {
             return Ok(false);
         }
         // Pages are only added, so an equal total means the same pages.
-        if self.file.metadata()?.blocks() * STAT_BLOCK_BYTES != self.allocated_bytes {
+        if self.count_allocated_bytes()? != self.allocated_bytes {
             self.scan_allocated_ranges()?;
         }
         let view = &mut self.views[self.current_index];
@@ -128,6 +127,11 @@ impl Region {
         self.scan_allocated_ranges().inspect_err(|_| self.retire()).ok()?;
         let ranges = self.allocated_ranges.iter().filter(|range| range.start < size_bytes);
         Some(ranges.map(|range| range.start..range.end.min(size_bytes)).collect())
+    }
+
+    /// `File::metadata` uses `statx`, which resolves a path and takes several times as long.
+    fn count_allocated_bytes(&self) -> io::Result<u64> {
+        Ok(rustix::fs::fstat(&self.file)?.st_blocks as u64 * STAT_BLOCK_BYTES)
     }
 
     /// Unlike `mincore`, seeking also finds pages that are swapped out.

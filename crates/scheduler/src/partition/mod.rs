@@ -4,6 +4,7 @@
 //! The *root* plans the whole graph, splits it, and later combines the owners' seals. A *global*
 //! step index refers to the whole graph, and a *local* one to the graph of a partition.
 
+mod differences;
 mod exchange;
 mod map;
 mod seals;

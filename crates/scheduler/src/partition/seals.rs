@@ -29,8 +29,9 @@ pub(crate) struct SealedCharges {
     conflicting_claims: Vec<StatementId>,
     payment_count: u32,
     lacks_cost: bool,
-    /// Of the executions that no other partition is known to charge, and the prefixes of their keys.
+    /// Of the executions that no other partition is known to charge, and the sorted prefixes of their keys.
     exclusive_bill: Bill,
+    #[serde(with = "super::differences")]
     exclusive_prefixes: Vec<u64>,
     shared_charges: Vec<(Hash, KeyCharge)>,
     /// With their prices. Only an outage causes any, so they are listed in full.
@@ -87,6 +88,7 @@ impl SealedCharges {
                 charges.exclusive_prefixes.push(key.get_prefix());
             }
         }
+        charges.exclusive_prefixes.sort_unstable();
         charges
     }
 }
@@ -100,7 +102,7 @@ pub struct JobSeal {
     pub payment_count: u32,
     /// Charges each key once. It excludes the job's earlier payments, which the root adds once.
     pub bill: Bill,
-    /// They include the prefix of each key that `bill` charges.
+    /// Sorted. They include the prefix of each key that `bill` charges.
     pub key_prefixes: Vec<u64>,
     /// The charges that were removed because a lower partition has the same key.
     pub duplicate_count: u64,
@@ -149,8 +151,8 @@ pub fn combine_seals(
         return Err(SealRejection::StaleEpoch(seal.partition));
     }
     seals.iter().try_for_each(|seal| check_seal(seal, seals, fault_count))?;
-    check_exclusive_prefixes(seals)?;
     let mut job = JobSeal {
+        key_prefixes: merge_key_prefixes(seals)?,
         payment_count: seals[0].charges.payment_count,
         is_finished: seals.iter().all(|seal| seal.is_finished),
         ..JobSeal::default()
@@ -162,7 +164,6 @@ pub fn combine_seals(
         job.statements.extend(&charges.statements);
         conflicting_claims.extend(charges.conflicting_claims.iter().copied());
         job.bill.add_bill(&charges.exclusive_bill);
-        job.key_prefixes.extend(&charges.exclusive_prefixes);
         for (key, charge) in &charges.shared_charges {
             job.duplicate_count += u64::from(shared_charges.contains_key(key));
             let known: &mut KeyCharge = shared_charges.entry(*key).or_insert(*charge);
@@ -170,7 +171,6 @@ pub fn combine_seals(
             known.is_described |= charge.is_described;
         }
     }
-    job.key_prefixes.extend(shared_charges.keys().map(|key: &Hash| key.get_prefix()));
     for charge in shared_charges.into_values() {
         charge.add_to_totals(&mut job.bill, &mut job.uncharged_step_count);
     }
@@ -203,26 +203,32 @@ fn check_seal(seal: &Seal, seals: &[Seal], fault_count: u64) -> Result<(), SealR
     }
 }
 
-/// Fails if a charge in an exclusive bill may have the key of any other charge.
-fn check_exclusive_prefixes(seals: &[Seal]) -> Result<(), SealRejection> {
+/// The sorted prefixes of the distinct charged keys. Fails if a charge in an exclusive bill may have
+/// the key of any other charge.
+fn merge_key_prefixes(seals: &[Seal]) -> Result<Vec<u64>, SealRejection> {
     let shared_charges = seals.iter().flat_map(|seal| &seal.charges.shared_charges);
-    let shared_prefixes: Set<u64> = shared_charges.map(|(key, _)| key.get_prefix()).collect();
-    let mut prefixes = Vec::from_iter(shared_prefixes);
-    seals.iter().for_each(|seal| prefixes.extend(&seal.charges.exclusive_prefixes));
+    let shared_keys = BTreeSet::from_iter(shared_charges.map(|(key, _)| *key));
+    let shared_prefixes = Vec::from_iter(shared_keys.iter().map(Hash::get_prefix));
+    let lists = seals.iter().map(|seal| &seal.charges.exclusive_prefixes[..]);
+    let mut prefixes = Vec::from_iter(lists.chain([&shared_prefixes[..]])).concat();
     prefixes.sort_unstable();
+    let has_exclusive_charge = |group: &&[u64]| {
+        let start = shared_prefixes.partition_point(|prefix| *prefix < group[0]);
+        !shared_prefixes[start..].starts_with(group)
+    };
     let groups = prefixes.chunk_by(u64::eq).filter(|group| group.len() > 1);
-    let repeated: BTreeSet<u64> = groups.map(|group| group[0]).collect();
-    if repeated.is_empty() { Ok(()) } else { Err(SealRejection::SharedPrefixes(repeated)) }
+    let repeated = BTreeSet::from_iter(groups.filter(has_exclusive_charge).map(|group| group[0]));
+    if repeated.is_empty() { Ok(prefixes) } else { Err(SealRejection::SharedPrefixes(repeated)) }
 }
 
-/// Counts each waived key once, unless another partition charges it.
+/// Counts each waived key once, unless it is among the sorted `charged_prefixes`.
 fn sum_waivers<'a>(
     partitions: impl Iterator<Item = &'a [(Hash, u64)]>,
     charged_prefixes: &[u64],
 ) -> WaivedTotals {
     let mut prices: BTreeMap<u64, u64> =
         partitions.flatten().map(|(key, price)| (key.get_prefix(), *price)).collect();
-    charged_prefixes.iter().for_each(|prefix| _ = prices.remove(prefix));
+    prices.retain(|prefix, _| charged_prefixes.binary_search(prefix).is_err());
     let price = prices.values().copied().fold(0, u64::saturating_add);
     WaivedTotals { execution_count: prices.len() as u64, price }
 }

@@ -1,17 +1,15 @@
 //! Builds the graph of each partition.
 
-use super::{PartitionIndex, PartitionMap, ROOT_PARTITION};
+use super::{PartitionIndex, PartitionMap, ROOT_PARTITION, differences};
 use crate::progress::Sampling;
 use crate::{Topology, ValueId};
 use bytes::Bytes;
-use foldhash::fast::FixedState;
-use hashfold_model::{
-    Graph, GraphTables, Hash, Location, NodeIndex, NodeList, Operation, Step, StepIndex,
-};
-use indexmap::IndexSet;
+use hashfold_model::{Graph, Hash, Kind, NodeIndex, NodeList, StepIndex, SubgraphEncoder};
 use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+const NO_HOME: NodeIndex = NodeIndex::MAX;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PlannedStep {
     pub step: StepIndex,
     pub home: NodeIndex,
@@ -72,18 +70,22 @@ pub struct Export {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Partition {
     pub index: PartitionIndex,
-    /// It has no labels or literals. Hash it only with [`Self::compute_hashes`].
-    pub(crate) graph: Graph,
+    /// It has no labels or literals. See [`Self::decode_graph`].
+    encoded_graph: Bytes,
     /// The global index of each local step, in ascending order.
+    #[serde(with = "differences")]
     pub global_steps: Vec<StepIndex>,
+    #[serde(with = "differences")]
     pub global_objects: Vec<u32>,
     pub outputs: Vec<StepIndex>,
     pub imports: Vec<Import>,
     pub exports: Vec<Export>,
     /// The imports and exports that have many consumers in the whole graph.
     pub shared_steps: Vec<StepIndex>,
+    #[serde(with = "differences")]
     pub plan: Vec<PlannedStep>,
-    pub locations: Vec<(u32, Location)>,
+    /// The location of each object, without the hash that the graph has.
+    pub(crate) object_placements: Vec<Option<(Kind, u64, NodeList)>>,
     pub literals: Vec<(u32, Bytes)>,
     /// A payment covers a step's ancestors, which may be in any partition.
     pub paid_steps: Vec<StepIndex>,
@@ -97,11 +99,14 @@ impl Partition {
         self.global_steps.binary_search(&global_step).ok().map(|index| index as StepIndex)
     }
 
-    /// The computation hash of each local step, which equals that of its global step.
-    pub fn compute_hashes(&self) -> Vec<Hash> {
+    /// Also returns the computation hash of each local step, which equals that of its global step.
+    pub(crate) fn decode_graph(&self) -> (Graph, Vec<Hash>) {
+        let graph = Graph::decode_without_limits(&self.encoded_graph);
+        let graph = graph.expect("a part of a valid graph is valid");
         let mut imports = self.imports.iter().peekable();
         let find_hash = |step| Some(imports.next_if(|import| import.step == step)?.computation);
-        self.graph.complete_hashes((0..self.graph.step_count() as StepIndex).map(find_hash))
+        let hashes = graph.complete_hashes((0..graph.step_count() as StepIndex).map(find_hash));
+        (graph, hashes)
     }
 }
 
@@ -116,43 +121,47 @@ pub(crate) fn split_graph(
     let step_count = graph.step_count();
     assert_eq!(map.0.len(), step_count, "`map` must have an entry for each step of `graph`");
     let mut partitions = vec![Partition::default(); map.count_partitions()];
-    partitions[0].global_steps.extend(0..step_count as StepIndex);
+    let mut step_counts = vec![0; partitions.len()];
+    map.0.iter().for_each(|index| step_counts[usize::from(*index)] += 1);
+    for (partition, step_count) in partitions.iter_mut().zip(step_counts) {
+        partition.global_steps.reserve(step_count + step_count / 8);
+        partition.plan.reserve(step_count);
+    }
+    // For each partition, the edges from its demanded steps to imports.
+    let mut demands = vec![Vec::new(); partitions.len()];
     for step in 0..step_count as StepIndex {
         let index = map.get_partition(step);
-        if index == ROOT_PARTITION {
-            continue;
+        let steps = &mut partitions[usize::from(index)].global_steps;
+        for edge in graph.get_edges(step) {
+            if edge.is_thunk() && map.get_partition(edge.get_target()) != index {
+                steps.push(edge.get_target());
+                let import = edge.get_demand().filter(|_| topology.is_demanded(step));
+                demands[usize::from(index)].extend(import.map(|import| (import, step)));
+            }
         }
-        let targets = graph.get_edges(step).iter().filter(|edge| edge.is_thunk());
-        let imports =
-            targets.map(|edge| edge.get_target()).filter(|step| map.get_partition(*step) != index);
-        partitions[usize::from(index)].global_steps.extend(imports.chain([step]));
+        steps.push(step);
     }
-    let mut homes = vec![None; step_count];
-    plan.iter().for_each(|planned| homes[planned.step as usize] = Some(planned.home));
-    // The local index of each global step: in the current partition, and in the step's own.
-    let (mut local_steps, mut own_steps) = (vec![0; step_count], vec![0; step_count]);
-    let mut global_exports = Vec::new();
-    for (index, partition) in (0..=PartitionIndex::MAX).zip(&mut partitions) {
+    partitions[0].global_steps = (0..step_count as StepIndex).collect();
+    let mut homes = vec![NO_HOME; step_count];
+    plan.iter().for_each(|planned| homes[planned.step as usize] = planned.home);
+    // The local index of each global step in its own partition.
+    let mut own_steps = vec![0; step_count];
+    let (mut encoder, mut global_exports) = (SubgraphEncoder::new(graph), Vec::new());
+    for ((index, partition), mut demands) in
+        (0..=PartitionIndex::MAX).zip(&mut partitions).zip(demands)
+    {
         partition.index = index;
-        // Only the imports are out of order, and a stable sort merges the runs between them.
-        partition.global_steps.sort();
-        partition.global_steps.dedup();
-        let steps = &partition.global_steps;
-        (0..).zip(steps).for_each(|(local, global)| local_steps[*global as usize] = local);
         let is_own = |step| map.get_partition(step) == index;
         if index != ROOT_PARTITION {
-            (partition.graph, partition.global_objects) =
-                build_local_graph(graph, steps, &local_steps, is_own);
-        }
-        // Each edge from a demanded step to an import, sorted by the import.
-        let mut demands = Vec::new();
-        for step in steps.iter().filter(|step| is_own(**step) && topology.is_demanded(**step)) {
-            let imports = graph.iterate_demands(*step).filter(|input| !is_own(*input));
-            demands.extend(imports.map(|import| (import, *step)));
+            // Only the imports are out of order, and a stable sort merges the runs between them.
+            partition.global_steps.sort();
+            partition.global_steps.dedup();
+            let (bytes, global_objects) = encoder.encode_steps(&partition.global_steps, is_own);
+            (partition.encoded_graph, partition.global_objects) = (bytes.into(), global_objects);
         }
         demands.sort_unstable();
         let mut demands = demands.chunk_by(|first, second| first.0 == second.0).peekable();
-        for (step, &global) in (0..).zip(steps) {
+        for (step, &global) in (0..).zip(&partition.global_steps) {
             if is_own(global) {
                 own_steps[global as usize] = step;
                 continue;
@@ -162,9 +171,9 @@ pub(crate) fn split_graph(
                 continue;
             }
             let (computation, exporter) = (hashes[global as usize], map.get_partition(global));
-            let find_home = |&(_, consumer)| Some((consumer, homes[consumer as usize]?));
             let consumers =
-                Consumers::new(graph, demand.into_iter().flatten().filter_map(find_home));
+                demand.into_iter().flatten().map(|&(_, step)| (step, homes[step as usize]));
+            let consumers = Consumers::new(graph, consumers.filter(|(_, home)| *home != NO_HOME));
             let homes = consumers.homes.clone();
             partition.imports.push(Import { step, computation, exporter, homes });
             partition
@@ -189,40 +198,4 @@ pub(crate) fn split_graph(
         partitions[index].outputs.push(step);
     }
     partitions
-}
-
-/// Returns the graph of `global_steps`, and the global index of each of its objects.
-fn build_local_graph(
-    graph: &Graph,
-    global_steps: &[StepIndex],
-    local_steps: &[StepIndex],
-    is_own: impl Fn(StepIndex) -> bool,
-) -> (Graph, Vec<u32>) {
-    let mut tables = GraphTables::default();
-    let mut objects: IndexSet<u32, FixedState> = IndexSet::default();
-    // `None` is the placeholder of the imports.
-    let mut operations: IndexSet<Option<u32>, FixedState> = IndexSet::default();
-    for step in global_steps.iter().copied() {
-        let is_own = is_own(step);
-        let (operation, is_new) =
-            operations.insert_full(is_own.then(|| graph.get_operation_index(step)));
-        if is_new {
-            let own_operation = is_own.then(|| graph.get_operation(step).clone());
-            tables.operations.push(own_operation.unwrap_or(Operation::Collect(Vec::new())));
-        }
-        for edge in if is_own { graph.get_edges(step) } else { &[] } {
-            tables.edges.push(edge.with_target(match edge.is_thunk() {
-                true => local_steps[edge.get_target() as usize],
-                false => objects.insert_full(edge.get_target()).0 as u32,
-            }));
-        }
-        if tables.limits.last() != Some(&graph.get_limits(step)) {
-            tables.limits.push(graph.get_limits(step));
-        }
-        let (limits, edge_end) = (tables.limits.len() as u32 - 1, tables.edges.len() as u32);
-        tables.steps.push(Step { operation: operation as u32, limits, edge_end });
-    }
-    tables.objects = objects.iter().map(|index| graph.objects()[*index as usize]).collect();
-    let local_graph = Graph::from_tables(tables).expect("a part of a valid graph is valid");
-    (local_graph, objects.into_iter().collect())
 }

@@ -5,6 +5,8 @@
 
 mod chains;
 mod estimates;
+mod gatherers;
+mod holders;
 mod placement;
 mod ranking;
 #[cfg(test)]
@@ -12,7 +14,8 @@ mod tests;
 
 use crate::{Topology, ValueId};
 use estimates::Estimates;
-use hashfold_model::{Graph, Location, NodeIndex, StepIndex};
+pub use gatherers::may_need_gatherer;
+use hashfold_model::{Graph, Location, NodeIndex, NodeList, StepIndex};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum PlacementPolicy {
@@ -54,13 +57,19 @@ pub struct Planner<'a, S> {
     /// Receives the first step that nothing else attracts.
     pub first_node: NodeIndex,
     pub policy: PlacementPolicy,
+    /// The most workers that may be reserved for wide steps.
+    pub max_gatherer_count: usize,
+    /// The preferred ones, fastest first.
+    pub fast_nodes: &'a [NodeIndex],
 }
 
-/// Each field has an entry for each planned step.
 pub struct Plan {
+    /// The home of each planned step.
     pub nodes: Vec<NodeIndex>,
     /// A lower rank runs first. A consumer's rank is never below that of its inputs.
     pub ranks: Vec<u32>,
+    /// The workers that only receive the inputs of wide steps, and execute those.
+    pub gatherers: NodeList,
 }
 
 impl<S: PlanningState> Planner<'_, S> {
@@ -68,9 +77,11 @@ impl<S: PlanningState> Planner<'_, S> {
     pub fn plan_steps(&self, steps: &[StepIndex]) -> Plan {
         let estimates = Estimates::new(self.graph, self.topology, self.state, steps);
         let slot_count = self.workers.iter().map(|worker| u64::from(worker.slot_count)).sum();
+        let (nodes, gatherers) = placement::place_steps(self, &estimates, steps);
         Plan {
-            nodes: placement::place_steps(self, &estimates, steps),
+            nodes,
             ranks: ranking::rank_steps(self.graph, &estimates, steps, slot_count),
+            gatherers,
         }
     }
 }

@@ -6,11 +6,15 @@
 
 use super::chains::Chains;
 use super::estimates::{Estimates, iterate_data_inputs};
+use super::gatherers::list_gathering_steps;
+use super::holders::{HeldStep, balance_steps};
 use super::{PlacementPolicy, Planner, PlanningState};
 use crate::ValueId;
-use hashfold_model::{Map, NodeIndex, StepIndex};
+use hashfold_model::{Map, NodeIndex, NodeList, StepIndex};
 
 const TRANSFER_NS_PER_BYTE: u64 = 8;
+/// The part of a transfer that takes the receiver's core, and so overlaps no execution.
+const RECEPTION_NS_PER_BYTE: u64 = 3;
 /// What a remote intermediate costs besides its bytes. A stored input is fetched ahead of time.
 const LATENCY_NS: u64 = 100_000;
 const REQUEST_NS: u64 = 10_000;
@@ -18,6 +22,8 @@ const REQUEST_NS: u64 = 10_000;
 const LATER_HOLDER_DIVISOR: u64 = 16;
 /// A value with this many consumers for each worker reaches every worker, so it attracts no step.
 const BROADCAST_CONSUMERS_PER_WORKER: usize = 2;
+/// A step with a stored input of this size is balanced among its holders before any other is placed.
+const MIN_HELD_BYTES: u64 = 1 << 20;
 const UNPLACED: u32 = u32::MAX;
 
 /// Numbers for a few of the workers, cleared in time proportional to those.
@@ -50,10 +56,14 @@ struct Placement<'a, S> {
     estimates: &'a Estimates,
     chains: &'a Chains,
     slot_count: u64,
+    /// The worker of each node.
+    node_workers: Vec<Option<usize>>,
     /// The worker of each step.
     step_workers: Vec<u32>,
     /// The worker that last received each value that has several consumers.
     receivers: Map<ValueId, usize>,
+    /// The worker that last read each input of `find_held_input` that has several consumers.
+    readers: Map<ValueId, usize>,
     /// The cost of the current level's steps on each worker.
     loads: SparseTotals,
     quota_per_slot: u64,
@@ -61,50 +71,130 @@ struct Placement<'a, S> {
     savings: SparseTotals,
     /// The worker that receives the steps that nothing attracts.
     cursor: usize,
+    /// The workers that get only wide steps.
+    gatherers: Vec<usize>,
 }
 
+/// Returns the home of each step, and the gatherers.
 pub(super) fn place_steps<S: PlanningState>(
     planner: &Planner<'_, S>,
     estimates: &Estimates,
     steps: &[StepIndex],
-) -> Vec<NodeIndex> {
+) -> (Vec<NodeIndex>, NodeList) {
     let (workers, chains) = (planner.workers, &Chains::new(planner, estimates, steps));
+    let mut node_workers = vec![None; workers.last().map_or(0, |worker| worker.node as usize + 1)];
+    (0..).zip(workers).for_each(|(index, worker)| node_workers[worker.node as usize] = Some(index));
     let mut placement = Placement {
         planner,
         estimates,
         chains,
         slot_count: workers.iter().map(|worker| u64::from(worker.slot_count)).sum::<u64>().max(1),
+        node_workers,
         step_workers: vec![UNPLACED; planner.graph.step_count()],
         receivers: Map::default(),
+        readers: Map::default(),
         loads: SparseTotals::new(workers.len()),
         quota_per_slot: 0,
         savings: SparseTotals::new(workers.len()),
         cursor: workers.partition_point(|worker| worker.node < planner.first_node) % workers.len(),
+        gatherers: Vec::new(),
     };
+    placement.place_gathering_steps(list_gathering_steps(planner, estimates, steps));
     let (selections, mut others): (Vec<StepIndex>, Vec<StepIndex>) = steps
         .iter()
         .filter(|step| chains.is_head(**step))
         .partition(|step| estimates.get(**step).source.is_some());
+    others.retain(|step| placement.step_workers[*step as usize] == UNPLACED);
     others.sort_by_key(|step| chains.get_level(*step));
     for level in others.chunk_by(|a, b| chains.get_level(*a) == chains.get_level(*b)) {
         placement.place_level(level);
     }
     selections.iter().rev().for_each(|step| placement.place_selection(*step));
-    steps.iter().map(|step| workers[placement.step_workers[*step as usize] as usize].node).collect()
+    let find_home =
+        |step: &StepIndex| workers[placement.step_workers[*step as usize] as usize].node;
+    let gatherers = placement.gatherers.iter().map(|worker| workers[*worker].node);
+    (steps.iter().map(find_home).collect(), gatherers.collect())
 }
 
 impl<S: PlanningState> Placement<'_, S> {
     fn find_worker(&self, node: NodeIndex) -> Option<usize> {
-        let workers = self.planner.workers;
-        match workers.get(node as usize) {
-            Some(worker) if worker.node == node => Some(node as usize),
-            _ => workers.binary_search_by_key(&node, |worker| worker.node).ok(),
-        }
+        *self.node_workers.get(node as usize)?
     }
 
     fn is_allowed(&self, step: StepIndex, worker: usize) -> bool {
         let node = self.planner.workers[worker].node;
         !self.planner.state.list_excluded_nodes(step).contains(&node)
+            && !self.gatherers.contains(&worker)
+    }
+
+    /// Gatherers for which no fast node is known are spread over the cluster.
+    fn place_gathering_steps(&mut self, mut steps: Vec<(StepIndex, usize)>) {
+        steps.retain(|(step, _)| self.chains.is_head(*step));
+        let count = steps.iter().map(|(_, index)| index + 1).max().unwrap_or(0);
+        let worker_count = self.planner.workers.len();
+        let fast_workers =
+            self.planner.fast_nodes.iter().filter_map(|node| self.find_worker(*node));
+        let others = (1..=count)
+            .map(|index| (self.cursor + index * worker_count / (count + 1)) % worker_count);
+        for worker in Vec::from_iter(fast_workers.chain(others)) {
+            if self.gatherers.len() == count || self.gatherers.contains(&worker) {
+                continue;
+            }
+            self.slot_count = self.slot_count.saturating_sub(self.get_slot_count(worker)).max(1);
+            self.gatherers.push(worker);
+        }
+        for (step, index) in steps {
+            self.assign_step(step, self.gatherers[index]);
+        }
+    }
+
+    /// The step's largest stored input, if that has `MIN_HELD_BYTES` and few consumers.
+    fn find_held_input(&self, step: StepIndex) -> Option<ValueId> {
+        let Planner { graph, topology, state, .. } = *self.planner;
+        let inputs = iterate_data_inputs(graph, step).filter(|(edge, value)| {
+            matches!(value, ValueId::Object(_)) && edge.is_readable() && !topology.is_shared(*value)
+        });
+        let sizes = inputs.map(|(_, value)| (self.estimates.estimate_size(state, value), value));
+        let (size, value) = sizes.max_by_key(|(size, _)| *size)?;
+        (size >= MIN_HELD_BYTES).then_some(value)
+    }
+
+    /// Places the steps that fit on a holder of their large inputs, and returns the others. A step
+    /// starts beside the earlier reader of its input, whose bytes may still be in memory there.
+    fn place_held_steps(&mut self, steps: &[StepIndex]) -> Vec<StepIndex> {
+        let (mut held_steps, mut choices) = (Vec::new(), Vec::new());
+        for step in steps.iter().copied() {
+            let Some(input) = self.find_held_input(step) else { continue };
+            self.compute_savings(step);
+            let SparseTotals { totals, workers } = &self.savings;
+            let Some(best) = workers.iter().copied().max_by_key(|w| totals[*w]) else { continue };
+            let min_saving = totals[best] - 2 * totals[best] / LATER_HOLDER_DIVISOR;
+            let holders = workers.iter().filter(|worker| totals[**worker] >= min_saving);
+            let reader = self.readers.get(&input).filter(|w| totals[**w] >= min_saving);
+            held_steps.push((step, input));
+            choices.push(HeldStep {
+                cost_ns: self.chains.get_cost_ns(step),
+                holders: holders.map(|worker| *worker as u32).collect(),
+                worker: *reader.unwrap_or(&best) as u32,
+            });
+        }
+        if held_steps.is_empty() {
+            return steps.to_vec();
+        }
+        let worker_count = self.planner.workers.len();
+        balance_steps(&mut choices, worker_count, self.quota_per_slot, |w| self.get_slot_count(w));
+        let mut held_steps = Vec::from_iter(held_steps.into_iter().zip(choices));
+        // The steps that do not fit should be the ones that have other holders.
+        held_steps.sort_by_key(|(_, choice)| choice.holders.len() > 1);
+        for ((step, input), HeldStep { worker, .. }) in held_steps {
+            if self.planner.topology.count_consumers(input) > 1 {
+                self.readers.insert(input, worker as usize);
+            }
+            if self.predict_wait_ns(step, worker as usize) == 0 {
+                self.assign_step(step, worker as usize);
+            }
+        }
+        steps.iter().copied().filter(|step| self.step_workers[*step as usize] == UNPLACED).collect()
     }
 
     fn get_slot_count(&self, worker: usize) -> u64 {
@@ -129,14 +219,16 @@ impl<S: PlanningState> Placement<'_, S> {
         let total_ns: u64 = steps.iter().map(|step| self.chains.get_cost_ns(*step)).sum();
         self.quota_per_slot = total_ns / self.slot_count;
         self.loads.clear();
-        let mut remaining = Vec::new();
-        for step in steps.iter().copied() {
-            if self.planner.policy == PlacementPolicy::Random {
+        if self.planner.policy == PlacementPolicy::Random {
+            for step in steps.iter().copied() {
                 let draw = u64::from(step).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 33;
                 self.cursor = draw as usize % self.planner.workers.len();
                 self.assign_step(step, self.find_allowed_worker(step, self.cursor));
-                continue;
             }
+            return;
+        }
+        let mut remaining = Vec::new();
+        for step in self.place_held_steps(steps) {
             self.compute_savings(step);
             let best_saving = self.savings.workers.iter().map(|w| self.savings.totals[*w]).max();
             let is_best = |worker: &usize| Some(self.savings.totals[*worker]) == best_saving;
@@ -155,7 +247,22 @@ impl<S: PlanningState> Placement<'_, S> {
                 (wait_ns - self.savings.totals[*worker] as i64, self.loads.totals[*worker])
             };
             let candidates = self.savings.workers.iter().copied().chain([next_worker]);
-            self.assign_step(step, candidates.min_by_key(compute_delay).unwrap_or(next_worker));
+            let worker = candidates.min_by_key(compute_delay).unwrap_or(next_worker);
+            self.add_transfer_load(step, worker);
+            self.assign_step(step, worker);
+        }
+    }
+
+    /// A worker that fetches large inputs has time for far fewer steps than one that holds them.
+    fn add_transfer_load(&mut self, step: StepIndex, worker: usize) {
+        if let Some(input) = self.find_held_input(step)
+            && self.savings.totals[worker]
+                < self.savings.workers.iter().map(|w| self.savings.totals[*w]).max().unwrap_or(0)
+                    / 2
+        {
+            let size = self.estimates.estimate_size(self.planner.state, input);
+            let consumer_count = u64::from(self.planner.topology.count_consumers(input).max(1));
+            self.loads.add(worker, size * RECEPTION_NS_PER_BYTE / consumer_count);
         }
     }
 
@@ -209,7 +316,7 @@ impl<S: PlanningState> Placement<'_, S> {
             };
             let mut rotation =
                 (0..worker_count).map(|offset| (self.cursor + offset) % worker_count);
-            if let Some(worker) = rotation.find(has_room) {
+            if let Some(worker) = rotation.find(|w| has_room(w) && !self.gatherers.contains(w)) {
                 self.cursor = worker;
                 return self.find_allowed_worker(step, worker);
             }

@@ -1,5 +1,5 @@
 use super::*;
-use hashfold_model::{Application, Edge, GraphBuilder, Handle, Kind, Limits, Map, Operation};
+use hashfold_model::{Application, Edge, GraphBuilder, Handle, Kind, Limits, Map, Operation, Set};
 
 const MEGABYTE: u64 = 1 << 20;
 
@@ -69,17 +69,24 @@ impl Scenario {
 
     fn plan(self, node_count: u32, slot_count: u32) -> Choices {
         let (graph, _) = self.builder.finish();
-        let is_consumed =
-            |step: &u32| self.steps.iter().any(|s| graph.iterate_demands(*s).any(|d| d == *step));
+        let consumed = Set::from_iter(self.steps.iter().flat_map(|s| graph.iterate_demands(*s)));
         let outputs: Vec<StepIndex> =
-            self.steps.iter().copied().filter(|s| !is_consumed(s)).collect();
+            self.steps.iter().copied().filter(|s| !consumed.contains(s)).collect();
         let topology = Topology::new(&graph, &outputs);
         let workers: Vec<_> =
             (0..node_count).map(|node| WorkerCapacity { node, slot_count }).collect();
         let (graph, topology, state, workers) = (&graph, &topology, &self.locations, &workers[..]);
-        let planner =
-            Planner { graph, topology, state, workers, first_node: 0, policy: Default::default() };
-        let Plan { nodes, ranks } = planner.plan_steps(topology.order());
+        let planner = Planner {
+            graph,
+            topology,
+            state,
+            workers,
+            first_node: 0,
+            policy: Default::default(),
+            fast_nodes: &[],
+            max_gatherer_count: node_count as usize / 48,
+        };
+        let Plan { nodes, ranks, .. } = planner.plan_steps(topology.order());
         let mut choices = vec![(0, 0); graph.step_count()];
         for (step, choice) in topology.order().iter().zip(nodes.into_iter().zip(ranks)) {
             choices[*step as usize] = choice;
@@ -216,4 +223,42 @@ fn consumers_that_can_run_together_form_no_chain() {
     let source = scenario.add_step(&[]);
     let consumers: Vec<_> = (0..4).map(|_| scenario.add_consumer(&[source])).collect();
     assert_eq!(scenario.plan(4, 1).count_by_node(&consumers, 4), [1; 4]);
+}
+
+#[test]
+fn a_wide_step_has_a_worker_to_itself_only_if_receiving_its_inputs_bounds_the_run() {
+    for (node_count, step_count, read_count, input_bytes, is_reserved) in [
+        (48, 960, 960, 8 << 10, true),
+        (47, 960, 960, 8 << 10, false),
+        (48, 480, 480, 8 << 10, false),
+        (48, 960, 96, 8 << 10, false),
+        (48, 960, 960, 900 * MEGABYTE, false),
+    ] {
+        let mut scenario = Scenario::default();
+        let add_step = |index: u32| {
+            let input = scenario.add_input(input_bytes, &[index % node_count]);
+            scenario.add_step(&[input])
+        };
+        let steps: Vec<_> = (0..step_count).map(add_step).collect();
+        let sum = scenario.add_consumer(&steps[..read_count]);
+        let choices = scenario.plan(node_count, 1);
+        let counts = choices.count_by_node(&steps, node_count as usize);
+        assert_eq!(counts[choices.get_node(sum) as usize] == 0, is_reserved, "{counts:?}");
+        assert!(counts.iter().all(|count| *count <= 22), "{counts:?}");
+    }
+}
+
+#[test]
+fn steps_with_several_holders_make_room_for_those_with_one() {
+    let (mut scenario, mut steps) = (Scenario::default(), Vec::new());
+    for holders in [&[0, 1][..], &[1, 2], &[2, 3], &[0]] {
+        for _ in 0..40 {
+            let input = scenario.add_input(8 * MEGABYTE, holders);
+            steps.push((scenario.add_step(&[input]), holders));
+        }
+    }
+    let choices = scenario.plan(4, 1);
+    assert!(steps.iter().all(|(step, holders)| holders.contains(&choices.get_node(*step))));
+    let counts = choices.count_by_node(&Vec::from_iter(steps.iter().map(|entry| entry.0)), 4);
+    assert!(counts.iter().all(|count| (34..=46).contains(count)), "{counts:?}");
 }

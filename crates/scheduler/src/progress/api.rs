@@ -1,8 +1,10 @@
 //! The methods of [`Progress`] that one part implements and documents.
 
 use super::Progress;
-use super::dependencies::{ComputationRecord, Inheritance, StepError, StepResolution};
-use super::placement::{Lender, ValueRequests};
+use super::dependencies::{
+    ComputationRecord, FaultVisibility, Inheritance, StepError, StepResolution,
+};
+use super::placement::{PinHolder, ValueRequests};
 use crate::{Assignment, Ledger, Refusal, Spending, WaitReason, WorkerCapacity, WorkerStatus};
 use bytes::Bytes;
 use hashfold_model::{
@@ -23,8 +25,8 @@ impl Progress {
         self.dependencies.find_final_abort()
     }
 
-    pub fn apply_faults(&mut self, is_faulted: impl Fn(&Hash) -> bool) {
-        self.dependencies.apply_faults(is_faulted);
+    pub fn apply_faults(&mut self, find_fault: impl Fn(&Hash) -> Option<FaultVisibility>) {
+        self.dependencies.apply_faults(find_fault);
         self.dispatch_events();
     }
 
@@ -117,6 +119,16 @@ impl Progress {
         self.verification.find_check_outcome(step)
     }
 
+    /// Lets the run's first plan reserve this many workers for wide steps.
+    pub fn set_max_gatherer_count(&mut self, count: usize) {
+        self.placement.max_gatherer_count = count;
+    }
+
+    /// Names the best of them, fastest first.
+    pub fn set_fast_nodes(&mut self, nodes: Vec<NodeIndex>) {
+        self.placement.fast_nodes = nodes;
+    }
+
     pub fn set_single_node(&mut self, is_single_node: bool) {
         self.verification.set_single_node(is_single_node);
     }
@@ -170,7 +182,14 @@ impl Progress {
         self.placement.release_delayed_steps();
     }
 
+    /// What the log must check before it publishes the outputs, if one of them relies on that.
+    pub fn get_write_condition(&self) -> Option<hashfold_model::WriteCondition> {
+        self.dependencies.outputs.write_condition
+    }
+
     pub fn reconfirm_outputs(&mut self) {
+        // It has probably failed, so no later report may rely on it.
+        self.dependencies.context.write_condition = None;
         self.placement.reconfirm_outputs(&mut self.dependencies);
     }
 
@@ -249,16 +268,16 @@ impl Progress {
         self.placement.take_value_requests()
     }
 
-    pub fn handle_lenders(
+    pub fn handle_pin_holders(
         &mut self,
-        lenders: impl Iterator<Item = (StepIndex, Lender)>,
+        holders: impl Iterator<Item = (StepIndex, PinHolder)>,
         awaited_steps: &[StepIndex],
     ) {
-        self.placement.handle_lenders(lenders, awaited_steps);
+        self.placement.handle_pin_holders(holders, awaited_steps);
     }
 
-    pub fn is_borrowed(&self, step: StepIndex) -> bool {
-        self.placement.is_borrowed(step)
+    pub fn is_pinned(&self, step: StepIndex) -> bool {
+        self.placement.is_pinned(step)
     }
 
     pub fn release_dead_values(&mut self) {
@@ -269,8 +288,12 @@ impl Progress {
         self.placement.prefer_worker(step, node);
     }
 
-    pub fn iterate_assigned_steps(&self, node: NodeIndex) -> impl Iterator<Item = StepIndex> {
-        self.placement.iterate_assigned_steps(&self.dependencies, node)
+    /// Includes the steps of a held plan.
+    pub fn iterate_planned_steps(&self, node: NodeIndex) -> impl Iterator<Item = StepIndex> {
+        let held_steps = self.get_held_plan().iter().filter(move |planned| planned.home == node);
+        let assigned_steps = (self.count_assigned_steps() > 0)
+            .then(|| self.placement.iterate_assigned_steps(&self.dependencies, node));
+        held_steps.map(|planned| planned.step).chain(assigned_steps.into_iter().flatten())
     }
 
     pub fn needs_replanning(&self) -> bool {
@@ -286,7 +309,7 @@ impl Progress {
         self.dispatch_events();
         if let Some(boundary) = &mut self.boundary {
             boundary.export_recomputed_values(&self.dependencies, &mut self.placement);
-            boundary.demand_imports(&self.placement.partition.import_demands);
+            boundary.demand_imports(&self.dependencies, &self.placement.partition.import_demands);
             boundary.reroute_imports(&self.dependencies, &self.placement);
         }
     }

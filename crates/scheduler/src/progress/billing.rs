@@ -11,6 +11,9 @@ use hashfold_model::{Cost, Hash, Map, Operation, StepIndex};
 pub(super) struct Billing {
     /// The charges that the driver has not taken yet.
     spending: Spending,
+    /// Those of each reported step that has not settled. Only settled steps are sampled, and no job
+    /// samples a paid hit, so an earlier charge could exempt an execution from every check.
+    deferred_charges: Map<StepIndex, Vec<Charge>>,
     /// Of each step's last execution that lacked memory. It counts if no worker can take the step.
     held_spending: Map<StepIndex, Spending>,
     ledger: Ledger,
@@ -44,7 +47,7 @@ impl Billing {
         // An unreported execution may have sent a wrong value. Another that read it, or a value
         // derived from it, has claimed a key that no later execution of its step has.
         let mut may_have_wrong_value = vec![false; dependencies.steps.len()];
-        for step in dependencies.topology.order() {
+        for step in dependencies.list_uninherited_steps() {
             let state = &dependencies.steps[*step];
             // Its exporter may have had an unreported execution.
             if state.is_import() {
@@ -63,7 +66,9 @@ impl Billing {
                 .any(|input| may_have_wrong_value[input as usize]);
             may_have_wrong_value[*step as usize] = is_unreported || may_have_wrong_input;
             if is_unreported && may_have_wrong_input
-                || !state.is_settled() && !state.is_paid() && !has_failed_input()
+                || !state.is_settled()
+                    && !state.is_paid()
+                    && (!has_failed_input() || self.deferred_charges.contains_key(step))
             {
                 self.ledger.withdraw_block(*step);
             }
@@ -72,6 +77,7 @@ impl Billing {
 
     #[inline]
     pub fn charge_settled_step(&mut self, dependencies: &mut Dependencies, step: StepIndex) {
+        self.spending.charges.extend(self.deferred_charges.remove(&step).into_iter().flatten());
         let state = &dependencies.steps[step];
         if state.is_paid() || dependencies.context.is_check {
             self.paid_step_count += 1;
@@ -165,8 +171,8 @@ impl Billing {
         dependencies: &Dependencies,
         verification: &Verification,
     ) -> (u64, Vec<u64>) {
-        let (mut count, mut prefixes) = (0, Vec::new());
-        let steps = dependencies.topology.order().iter().copied();
+        let (mut count, mut prefixes) = (dependencies.count_inherited_applications(), Vec::new());
+        let steps = dependencies.list_uninherited_steps().iter().copied();
         for step in steps.filter(|step| self.is_application(dependencies, *step)) {
             let state = &dependencies.steps[step];
             if state.is_import() {
@@ -248,6 +254,7 @@ impl Billing {
         }
     }
 
+    /// Call it after the report's outcome is applied, and before the resulting events are dispatched.
     #[inline]
     pub fn charge_report(
         &mut self,
@@ -255,8 +262,13 @@ impl Billing {
         step: StepIndex,
         finished: &mut FinishedStep,
     ) {
-        if !dependencies.steps[step].is_paid() {
-            self.spending.charges.extend(std::mem::take(&mut finished.charges));
+        let state = &dependencies.steps[step];
+        if !state.is_paid() && !finished.charges.is_empty() {
+            let charges = match state.is_settled() {
+                true => &mut self.spending.charges,
+                false => self.deferred_charges.entry(step).or_default(),
+            };
+            charges.extend(std::mem::take(&mut finished.charges));
         }
     }
 

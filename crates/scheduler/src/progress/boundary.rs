@@ -174,10 +174,30 @@ impl Boundary {
         }
     }
 
-    /// Assumes that each of `demands` is caused by the deepest demand that waits here.
-    pub fn demand_imports(&mut self, demands: &[(StepIndex, DemandLevel)]) {
-        let depth = self.lost_exports.values().max().map_or(1, |depth| depth.saturating_add(1));
-        demands.iter().for_each(|(step, level)| self.demand_import(*step, *level, depth));
+    /// A demand is one level deeper than those for the lost exports that wait for its import.
+    pub fn demand_imports(
+        &mut self,
+        dependencies: &Dependencies,
+        demands: &[(StepIndex, DemandLevel)],
+    ) {
+        let mut unvisited_depths = self.lost_exports.clone();
+        let mut import_depths: Map<StepIndex, u8> = Map::default();
+        // A step's index exceeds those of its demands.
+        while let Some((step, depth)) = unvisited_depths.pop_last() {
+            let state = &dependencies.steps[step];
+            if state.is_import() {
+                import_depths.insert(step, depth);
+            } else if state.is_lost() {
+                for input in dependencies.graph.iterate_demands(step) {
+                    let known_depth = unvisited_depths.entry(input).or_default();
+                    *known_depth = depth.max(*known_depth);
+                }
+            }
+        }
+        for (step, level) in demands {
+            let depth = import_depths.get(step).map_or(1, |depth| depth.saturating_add(1));
+            self.demand_import(*step, *level, depth);
+        }
     }
 
     /// Does nothing if the import `step` has an open demand of at least `level`.
@@ -240,7 +260,7 @@ impl Boundary {
             let confirmation = import.is_unconfirmed.then_some(DemandLevel::Outcome);
             demands.extend(import.open_demand.take().or(confirmation).map(|level| (*step, level)));
         }
-        self.demand_imports(&demands);
+        self.demand_imports(dependencies, &demands);
         self.reroute_imports(dependencies, placement);
     }
 
@@ -331,7 +351,7 @@ impl Boundary {
             return;
         }
         if state.is_settled() {
-            // The importer has surveyed the value's holders.
+            // The importer has probed the value's holders.
             placement.mark_value_lost(dependencies, step);
             self.lost_exports.entry(step).or_insert(depth);
         }

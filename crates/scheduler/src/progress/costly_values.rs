@@ -23,7 +23,7 @@ impl Progress {
         let mut step_counts = vec![1u32; steps.len()];
         let mut ancestor_counts = step_counts.clone();
         let mut values = BTreeMap::<NodeIndex, Vec<(Hash, u32)>>::new();
-        for step in topology.order().iter().copied() {
+        for step in self.dependencies.list_uninherited_steps().iter().copied() {
             let state = &steps[step];
             // A root does not learn which steps its partitions have executed.
             if state.is_paid() && state.provenance != Provenance::Executed {

@@ -15,6 +15,7 @@ mod merging;
 mod partitions;
 mod placement;
 mod reports;
+mod resumption;
 mod root;
 mod shared_budget;
 mod status;
@@ -24,10 +25,11 @@ mod tests;
 mod verification;
 
 pub use dependencies::{
-    ComputationRecord, Inheritance, Manifest, RecordSummary, StepError, StepResolution,
+    ComputationRecord, FaultVisibility, Inheritance, Manifest, RecordSummary, StepError,
+    StepResolution,
 };
 pub use merging::PartitionOutcomes;
-pub use placement::{Lender, ValueRequests};
+pub use placement::{PinHolder, ValueRequests};
 pub use status::{Blocker, RunStatus};
 pub use takeover::{AdoptedWorker, PartitionLayout};
 pub use verification::CheckPurpose;
@@ -76,7 +78,7 @@ impl Progress {
     ) -> Self {
         Self {
             verification: Verification::new(seed),
-            placement: Placement::new(&graph, context.depth > 0, policy, seed),
+            placement: Placement::new(&graph, &context, policy, seed),
             billing: Billing::default(),
             boundary: None,
             root: None,

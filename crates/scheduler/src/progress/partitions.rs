@@ -2,13 +2,12 @@
 
 use super::Progress;
 use super::boundary::Boundary;
-use super::dependencies::Role;
 use crate::partition::SealedCharges;
 use crate::{
     Acknowledgement, DemandLevel, Epoch, OwnerMessage, Partition, PartitionIndex, PlacementPolicy,
     RunContext, Seal, Topology,
 };
-use hashfold_model::{NodeIndex, StepIndex};
+use hashfold_model::{Handle, Location, NodeIndex, StepIndex};
 use std::{collections::BTreeSet, sync::Arc};
 
 const NO_PARTITION: &str = "the run is not that of a partition";
@@ -22,7 +21,7 @@ impl Progress {
         context: RunContext,
         planning: (NodeIndex, PlacementPolicy, u64),
     ) -> Self {
-        let (hashes, graph) = (partition.compute_hashes(), std::mem::take(&mut partition.graph));
+        let (graph, hashes) = partition.decode_graph();
         let outputs = std::mem::take(&mut partition.outputs);
         let exported_steps = partition.exports.iter().map(|export| export.step);
         let sinks = Vec::from_iter(exported_steps.chain(outputs.iter().copied()));
@@ -31,10 +30,11 @@ impl Progress {
             Self::with_topology(graph.into(), hashes.into(), outputs, topology, context, planning);
         run.verification.sampling = partition.sampling;
         run.open_boundary(&mut partition, epochs);
-        partition
-            .locations
-            .into_iter()
-            .for_each(|(index, location)| run.set_object(index, location));
+        for (index, placement) in (0..).zip(partition.object_placements) {
+            let Some((kind, size, holders)) = placement else { continue };
+            let handle = Handle { kind, size, hash: run.graph().objects()[index as usize] };
+            run.set_object(index, Location { handle, holders });
+        }
         partition.literals.into_iter().for_each(|(index, bytes)| run.set_literal(index, bytes));
         partition.unlimited_steps.into_iter().for_each(|step| run.lift_limits(step));
         partition.paid_steps.into_iter().for_each(|step| run.apply_payment(step));
@@ -47,7 +47,7 @@ impl Progress {
         self.allow_persistence(false);
         self.boundary = Some(Box::new(Boundary::new(partition, epochs)));
         let Partition { imports, exports, shared_steps, plan, .. } = partition;
-        imports.iter().for_each(|import| self.dependencies.steps[import.step].role = Role::Import);
+        imports.iter().for_each(|import| self.dependencies.steps.mark_import(import.step));
         let placement = &mut self.placement.partition;
         let homes = plan.iter().map(|planned| planned.home);
         placement.home_range =
@@ -117,7 +117,7 @@ impl Progress {
     }
 
     /// Whether a lost value here is needed for a long chain of lost values in other partitions. Each
-    /// link takes a survey and a round trip, so one run of the whole graph recomputes them sooner.
+    /// link takes a probe and a round trip, so one run of the whole graph recomputes them sooner.
     pub fn has_deep_recomputation(&self) -> bool {
         self.boundary().has_deep_recomputation
     }

@@ -1,7 +1,7 @@
 //! Passes the workers' reports, and the events that they cause, to the parts of a run.
 
 use super::Progress;
-use super::dependencies::{ReportEffect, StepError, StepEvent};
+use super::dependencies::{ReportEffect, StepEvent};
 use crate::{FinishedStep, Report, RetryReason, StepReport, StepResult};
 use hashfold_model::{Evidence, NodeIndex, Outcome, StepIndex};
 
@@ -37,7 +37,7 @@ impl Progress {
             StepResult::Disagreement { key_prefix, location } => {
                 self.dependencies.record_disagreement(step, key_prefix, &location);
             }
-            StepResult::Faulted => self.dependencies.fail_step(step, StepError::DeterminismFault),
+            StepResult::Faulted => self.dependencies.handle_faulted_report(step),
             StepResult::Unable(reason, spending) => {
                 if is_assignee && matches!(reason, RetryReason::Memory { .. }) {
                     self.billing.hold_spending(step, spending);
@@ -88,11 +88,11 @@ impl Progress {
         step: StepIndex,
         mut finished: FinishedStep,
     ) {
-        self.billing.charge_report(&self.dependencies, step, &mut finished);
         if is_assignee && self.verification.is_pending(step) {
             self.handle_finished_check(node, step, &finished);
         }
         let effect = self.dependencies.apply_outcome(step, &mut finished);
+        self.billing.charge_report(&self.dependencies, step, &mut finished);
         self.placement.handle_outcome(
             &self.dependencies,
             &self.verification,

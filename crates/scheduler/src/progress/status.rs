@@ -1,8 +1,8 @@
 //! Sums up a run for its job's status and report. On a root, the sums cover every partition.
 
-use super::{Progress, StepResolution};
+use super::{Progress, StepError, StepResolution};
 use crate::{Bill, WaitReason, WorkerStatus};
-use hashfold_model::{Hash, NodeIndex, Operation};
+use hashfold_model::{Hash, NodeIndex, Operation, StepIndex};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -32,6 +32,8 @@ pub struct RunStatus {
     /// See [`crate::Ledger::lacks_cost`].
     pub lacks_cost: bool,
     pub blocker: Option<Blocker>,
+    /// One failed step, by its index in the whole graph.
+    pub failure: Option<(StepIndex, StepError)>,
     /// See [`Progress::sum_output_bytes`]. Only the owner of a complete partition sets it.
     pub output_bytes: u64,
 }
@@ -43,6 +45,7 @@ impl RunStatus {
             sum.execution_count += totals.execution_count;
             sum.executing_us += totals.executing_us;
             sum.waiting_us += totals.waiting_us;
+            sum.queued_us += totals.queued_us;
             sum.transferred_bytes += totals.transferred_bytes;
         }
         self.finished_step_count += other.finished_step_count;
@@ -51,6 +54,7 @@ impl RunStatus {
         self.price = self.price.saturating_add(other.price);
         self.lacks_cost |= other.lacks_cost;
         self.blocker = self.blocker.into_iter().chain(other.blocker).min();
+        self.failure = self.failure.take().or_else(|| other.failure.clone());
     }
 }
 
@@ -66,6 +70,7 @@ impl Progress {
             unbilled_price: ledger.compute_unbilled_price(),
             lacks_cost: ledger.lacks_cost(),
             blocker: self.find_blocker(),
+            failure: self.find_disclosable_failure(),
             output_bytes: 0,
         };
         let partitions = self.root.iter().flat_map(|root| &root.statuses);
@@ -86,6 +91,24 @@ impl Progress {
         });
         let partitions = self.root.iter().flat_map(|root| &root.statuses);
         sizes.chain(partitions.map(|status| status.output_bytes)).fold(0, u64::saturating_add)
+    }
+
+    /// The tenant may see only a failure that is checked, and that the job's budget pays for.
+    fn find_disclosable_failure(&self) -> Option<(StepIndex, StepError)> {
+        let (step, error) = self.dependencies.steps.errors.first_key_value()?;
+        let is_disclosable = match error {
+            StepError::Failure { .. } => {
+                self.verification.has_required_check(&self.dependencies, *step)
+                    && !self.has_shared_budget()
+                    && !self.is_beyond_budget(*step)
+            }
+            // Its log could show the value of an input.
+            StepError::Aborted(_) => {
+                self.context().budget.is_none() && !self.context().executes_twice
+            }
+            StepError::DeterminismFault => false,
+        };
+        is_disclosable.then(|| (self.get_global_cause(*step), error.clone()))
     }
 
     fn find_blocker(&self) -> Option<Blocker> {

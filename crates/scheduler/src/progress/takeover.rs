@@ -33,7 +33,7 @@ impl Progress {
             return;
         };
         // This owner has not followed the value's replicas since they were written.
-        finished.is_durable = false;
+        finished.durability = crate::OutputDurability::Cached;
         self.placement.dispatcher.expect_earlier_report(step, binding);
         self.handle_finished_step((node, false), step, finished);
         self.dispatch_events();

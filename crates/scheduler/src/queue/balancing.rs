@@ -200,10 +200,15 @@ impl<D: QueueData> Queue<D> {
                 self.advertise_steps(free_slot_count);
             }
         }
-        if free_slot_count > self.shared.ready_count {
+        if free_slot_count > self.shared.ready_count && !self.is_gathering() {
             self.subscribe_to_peers(free_slot_count - self.shared.ready_count);
             self.request_steps(free_slot_count - self.shared.ready_count);
         }
+    }
+
+    /// Whether this worker's slots are idle only because it receives the inputs of a wide step.
+    fn is_gathering(&self) -> bool {
+        self.gathering_runs.iter().any(|id| self.count_pending_steps(*id) > 0)
     }
 
     /// When the passing of time alone next causes an advertisement or a request.
@@ -270,10 +275,15 @@ impl<D: QueueData> Queue<D> {
         let movable = self.shared.movable.iter();
         let sample = (movable.clone().take(SAMPLED_STEP_COUNT))
             .chain(movable.rev().take(SAMPLED_STEP_COUNT));
-        let mut sample = sample.filter(|turn| self.runs[&turn.ticket.run].is_confirmed).peekable();
+        let mut sample = sample.filter(|turn| self.runs[&turn.step_id.run].is_confirmed).peekable();
         let peers = if sample.peek().is_some() { &self.balancer.peers[..] } else { &[] };
-        let holders = sample.flat_map(|turn| self.find_main_holders(turn.ticket));
+        let inputs = sample.filter_map(|turn| self.find_main_input(turn.step_id));
+        let holders = inputs.flat_map(|input| &input.holders);
         let mut nodes: Vec<NodeIndex> = holders.chain(peers).copied().collect();
+        let first_run = self.shared.movable.first().map(|turn| &self.runs[&turn.step_id.run]);
+        if let Some((context, _)) = first_run.and_then(|run| run.header.as_ref()) {
+            nodes.retain(|node| !context.gatherers.contains(node));
+        }
         self.balancer.quiet_until.retain(|_, time| *time > now);
         self.balancer.subscriptions.retain(|_, (_, time)| *time > now);
         nodes.retain(|node| {

@@ -1,6 +1,6 @@
 //! Fetches inputs ahead of execution, in the order in which they are needed.
 //!
-//! A budget bounds the bytes that wait for their readers. Each tenant has its own, because its readers
+//! A budget bounds the bytes that wait for their readers. Each class of jobs has its own, because its readers
 //! may wait for ever. A much smaller window bounds the bytes in flight, so that an urgent input never
 //! waits behind many others.
 
@@ -8,8 +8,8 @@ use super::handover::MIN_LISTED_SHARED_BYTES;
 use super::steps::Stage;
 use super::values::SlotIndex;
 use super::{Queue, QueueData, QueueOptions, RunEditor, Turn};
-use crate::{RunId, ValueId};
-use hashfold_model::{Hash, Location, Set, StepIndex, TenantId};
+use crate::{JobClass, RunId, ValueId};
+use hashfold_model::{Hash, Location, Set, StepIndex};
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use std::{cmp::Reverse, time::Duration};
 
@@ -56,7 +56,7 @@ enum Urgency {
 pub(super) struct Reservation {
     bytes: u64,
     /// Whose budget it is. `None` if no reader had all its arguments.
-    tenant: Option<TenantId>,
+    class: Option<JobClass>,
 }
 
 #[derive(Default)]
@@ -87,7 +87,7 @@ impl<D: QueueData> Fetch<D> {
 
 #[derive(Default)]
 pub(super) struct Fetcher {
-    budgets: BTreeMap<TenantId, Budget>,
+    budgets: BTreeMap<JobClass, Budget>,
     /// Values to fetch, each with its first reader's turn and its order among that reader's inputs.
     requests: BinaryHeap<Reverse<(Urgency, Turn, u64, SlotIndex)>>,
     early_bytes: u64,
@@ -118,24 +118,24 @@ impl Fetcher {
     }
 
     pub fn release_reservation(&mut self, reservation: &mut Reservation) {
-        let Reservation { bytes, tenant } = std::mem::take(reservation);
-        *self.get_total(tenant) -= bytes;
+        let Reservation { bytes, class } = std::mem::take(reservation);
+        *self.get_total(class) -= bytes;
     }
 
     fn reserve_bytes(
         &mut self,
         reservation: &mut Reservation,
         bytes: u64,
-        tenant: Option<TenantId>,
+        class: Option<JobClass>,
     ) {
         self.release_reservation(reservation);
-        *reservation = Reservation { bytes, tenant };
-        *self.get_total(tenant) += bytes;
+        *reservation = Reservation { bytes, class };
+        *self.get_total(class) += bytes;
     }
 
-    fn get_total(&mut self, tenant: Option<TenantId>) -> &mut u64 {
-        match tenant {
-            Some(tenant) => &mut self.budgets.entry(tenant).or_default().reserved_bytes,
+    fn get_total(&mut self, class: Option<JobClass>) -> &mut u64 {
+        match class {
+            Some(class) => &mut self.budgets.entry(class).or_default().reserved_bytes,
             None => &mut self.early_bytes,
         }
     }
@@ -212,7 +212,7 @@ impl<D: QueueData> Queue<D> {
     pub(super) fn start_fetches(&mut self) {
         let budget_bytes = self.shared.options.prefetch_budget_bytes;
         while let Some(turn) = self.shared.fetcher.pop_admitted_step(budget_bytes) {
-            self.edit_run(turn.ticket.run, |editor| editor.request_inputs(turn.ticket.step));
+            self.edit_run(turn.step_id.run, |editor| editor.request_inputs(turn.step_id.step));
         }
         // Waiting for half of the window keeps the batches large.
         if self.shared.fetcher.window_bytes > WINDOW_BYTES / 2 {
@@ -225,7 +225,7 @@ impl<D: QueueData> Queue<D> {
         {
             fetcher.requests.pop();
             let is_early = urgency != Urgency::Awaited;
-            self.edit_run(turn.ticket.run, |editor| editor.start_fetch(slot, is_early));
+            self.edit_run(turn.step_id.run, |editor| editor.start_fetch(slot, is_early));
         }
     }
 }
@@ -308,15 +308,15 @@ impl<D: QueueData> RunEditor<'_, D> {
         self.shared.effects.fetches.push(fetch);
     }
 
-    fn find_tenant(&self) -> Option<TenantId> {
-        self.run.header.as_ref().map(|(context, _)| context.tenant)
+    fn find_class(&self) -> Option<JobClass> {
+        self.run.header.as_ref().map(|(context, _)| context.get_class())
     }
 
     pub fn await_budget(&mut self, step: StepIndex) {
         let assigned = &self.run.steps[&step].assigned;
         let entry = (assigned.mode.is_background(), self.get_turn(step, assigned.rank));
-        let Some(tenant) = self.find_tenant() else { return };
-        self.shared.fetcher.budgets.entry(tenant).or_default().waiting_steps.push(Reverse(entry));
+        let Some(class) = self.find_class() else { return };
+        self.shared.fetcher.budgets.entry(class).or_default().waiting_steps.push(Reverse(entry));
         self.set_stage(step, Stage::AwaitingBudget);
     }
 
@@ -326,7 +326,7 @@ impl<D: QueueData> RunEditor<'_, D> {
         let Some(queued) = queued.filter(|queued| queued.stage == Stage::AwaitingBudget) else {
             return;
         };
-        let (options, tenant) = (self.shared.options, self.find_tenant());
+        let (options, class) = (self.shared.options, self.find_class());
         let is_remote = |index: &SlotIndex, values: &super::ValueTable<D>| {
             matches!(values[*index].locality, Locality::Remote | Locality::Missing(_))
         };
@@ -356,7 +356,7 @@ impl<D: QueueData> RunEditor<'_, D> {
                 self.request_value(index);
             } else if size <= *allowance {
                 *allowance -= size;
-                self.shared.fetcher.reserve_bytes(&mut slot.reservation, size, tenant);
+                self.shared.fetcher.reserve_bytes(&mut slot.reservation, size, class);
                 self.request_value(index);
             }
         }

@@ -7,13 +7,13 @@
 use super::fetching::Locality;
 use super::steps::{QueuedStep, Stage};
 use super::values::{SlotIndex, ValueSlot};
-use super::{Queue, QueueData, Run, RunEditor, Shared, Ticket, Turn};
+use super::{Queue, QueueData, Run, RunEditor, RunStepId, Shared, Turn};
 use crate::messages::EDGE_BYTES;
 use crate::{
     AssignedStep, Assignment, RunContext, RunId, ShippedOperation, StepRequest, StepResult,
-    TINY_VALUE_BYTES,
+    TINY_VALUE_BYTES, ValueId,
 };
-use hashfold_model::{CHUNK_BYTES, Edge, NodeIndex, Selector, Set, StepIndex};
+use hashfold_model::{CHUNK_BYTES, Edge, Location, NodeIndex, Selector, Set, StepIndex};
 use std::collections::{BTreeSet, BinaryHeap};
 use std::{cmp::Reverse, time::Duration};
 
@@ -24,8 +24,17 @@ const TRANSFER_FACTOR: f64 = 2.0;
 /// A transfer below this share of its step's time, or below a round trip, is not worth asking another
 /// worker first.
 const CHEAP_TRANSFER_DIVISOR: u32 = 4;
+/// Sending an input takes its source about as long as receiving it. If that exceeds the step's time, the
+/// handover only adds work to the cluster. The step must then wait this many times as long as its transfer.
+const COSTLY_TRANSFER_FACTOR: u32 = 32;
+/// It must also wait this many round trips, since loaded nodes answer far later than idle ones.
+const COSTLY_TRANSFER_ROUND_TRIPS: u32 = 64;
+/// A step that has run for this long is not merely delayed by the node's messages.
+const MAX_BLOCKED_TIME: Duration = Duration::from_secs(1);
 /// Steps that are cheaper to move may become ready at any time.
 const MAX_REFUSAL_PAUSE: Duration = Duration::from_millis(100);
+/// The inputs that travel with a handover. The receiver fetches the others.
+pub const MAX_HANDOVER_INLINE_BYTES: u64 = 256 << 10;
 const MAX_MOVED_STEP_COUNT: usize = 8192;
 /// No step joins a handover whose steps take this much to describe.
 const MAX_DESCRIPTION_BYTES: u64 = 16 << 20;
@@ -125,15 +134,16 @@ impl<D: QueueData> Shared<D> {
 
 impl<D: QueueData> Queue<D> {
     /// Lets an idle worker take a copy of a step that has been executing slowly for `elapsed`.
-    pub fn offer_copy(&mut self, ticket: Ticket, elapsed: Duration) {
+    pub fn offer_copy(&mut self, step_id: RunStepId, elapsed: Duration) {
         self.balancer.last_straggler = Some(self.shared.now);
-        self.edit_run(ticket.run, |editor| {
-            if let Some(queued) = editor.run.steps.get(&ticket.step)
+        self.edit_run(step_id.run, |editor| {
+            if let Some(queued) = editor.run.steps.get(&step_id.step)
                 && queued.stage == Stage::Executing
                 && queued.assigned.is_movable
+                && !queued.assigned.is_copy
                 && !queued.assigned.mode.is_background()
             {
-                let turn = editor.get_turn(ticket.step, queued.assigned.rank);
+                let turn = editor.get_turn(step_id.step, queued.assigned.rank);
                 editor.shared.stragglers.insert(turn, editor.shared.now.saturating_sub(elapsed));
                 editor.shared.movable.insert(turn);
             }
@@ -184,18 +194,34 @@ impl<D: QueueData> Queue<D> {
         if let Some(start_time) = self.shared.stragglers.get(turn) {
             return self.shared.now - *start_time;
         }
-        let step_time = self.runs[&turn.ticket.run].step_time;
+        let step_time = self.runs[&turn.step_id.run].step_time;
         let slot_count = self.shared.options.slot_count.max(1);
         let half_step_count = (2 * index as u32 + 1).saturating_sub(2 * free_slot_count);
         self.shared.now - self.shared.last_start + step_time * half_step_count / (2 * slot_count)
     }
 
-    /// The holders of the largest input of a step.
-    pub(super) fn find_main_holders(&self, ticket: Ticket) -> &[NodeIndex] {
-        let run = &self.runs[&ticket.run];
-        let slots = run.steps[&ticket.step].inputs.iter().map(|index| &run.values[*index]);
-        let locations = slots.filter(|slot| !slot.is_module).filter_map(|s| s.location.as_ref());
-        locations.max_by_key(|location| location.handle.size).map_or(&[], |found| &found.holders)
+    /// How long a step must wait to leave inputs whose transfer takes `transfer_time`.
+    fn compute_min_wait(&self, transfer_time: Duration, step_time: Duration) -> Duration {
+        let min_wait = COSTLY_TRANSFER_ROUND_TRIPS * self.balancer.round_trip();
+        // A running step may be far longer than the earlier ones, if there were any.
+        let mut blocked_time = min_wait.max(transfer_time);
+        if !step_time.is_zero() {
+            let delay = transfer_time.saturating_mul(COSTLY_TRANSFER_FACTOR / 4);
+            blocked_time = blocked_time.max(delay.min(MAX_BLOCKED_TIME));
+        }
+        let is_blocked = self.shared.now - self.shared.last_start >= blocked_time;
+        match is_blocked || transfer_time <= step_time {
+            true => Duration::ZERO,
+            false => min_wait.max(transfer_time.saturating_mul(COSTLY_TRANSFER_FACTOR)),
+        }
+    }
+
+    /// The largest input of a step, other than those that reach most workers anyway.
+    pub(super) fn find_main_input(&self, step_id: RunStepId) -> Option<&Location> {
+        let run = &self.runs[&step_id.run];
+        let slots = run.steps[&step_id.step].inputs.iter().map(|index| &run.values[*index]);
+        let slots = slots.filter(|slot| !slot.is_module && !slot.is_shared);
+        slots.filter_map(|slot| slot.location.as_ref()).max_by_key(|location| location.handle.size)
     }
 
     /// Steps of one run that would finish earlier on the receiver, and the bytes that they move.
@@ -218,7 +244,7 @@ impl<D: QueueData> Queue<D> {
             };
         let (mut chosen_run, mut steps, mut moved_bytes) = (None, Vec::new(), 0u64);
         for (index, turn) in turns.take(MAX_SCANNED_STEP_COUNT) {
-            let Ticket { run: id, step } = turn.ticket;
+            let RunStepId { run: id, step } = turn.step_id;
             let run = &self.runs[&id];
             if !run.is_confirmed || chosen_run.is_some_and(|chosen| chosen != id) {
                 continue;
@@ -235,22 +261,23 @@ impl<D: QueueData> Queue<D> {
                 let slot: &ValueSlot<D> = &run.values[index];
                 !slot.is_module && slot.locality != Locality::Local
             };
-            if missing_bytes > 0 && (has_slot || !moves_bytes)
-                || has_slot && !queued.iterate_readable_inputs().any(lacks_data)
-            {
+            let has_data = !queued.iterate_readable_inputs().any(lacks_data);
+            if missing_bytes > 0 && (has_slot || !moves_bytes) || has_slot && has_data {
                 continue;
             }
             let step_time = run.step_time.max(self.shared.now - self.shared.last_start);
             let cheap_time = self.balancer.round_trip().max(step_time / CHEAP_TRANSFER_DIVISOR);
-            if !request.accepts_any_transfer
-                && receiver.predict_transfer(missing_bytes) > cheap_time
-            {
+            let transfer_time = receiver.predict_transfer(missing_bytes);
+            if !request.accepts_any_transfer && transfer_time > cheap_time {
                 continue;
             }
             let total_bytes = moved_bytes.saturating_add(missing_bytes);
-            let delay = receiver
+            let mut delay = receiver
                 .predict_transfer(total_bytes)
                 .saturating_add(self.balancer.get_handover_time());
+            if has_data && !is_copy && missing_bytes > MIN_LISTED_SHARED_BYTES {
+                delay = delay.max(self.compute_min_wait(transfer_time, run.step_time));
+            }
             let shortfall = delay.saturating_sub(self.predict_wait(turn, index, free_slot_count));
             receiver.shortfall = receiver.shortfall.min(shortfall);
             if shortfall.is_zero() {
@@ -341,16 +368,25 @@ impl<D: QueueData> RunEditor<'_, D> {
             let Some(mut value) = slot.describe() else { continue };
             let (is_exclusive, size) =
                 (std::mem::take(&mut slot.is_exclusive), value.location.handle.size);
-            if slot.locality == Locality::Local && !value.location.holders.contains(&local_node) {
-                value.location.holders.push(local_node);
-            }
-            assignment.values.push(value);
             // The receiver fetches any other input, unless it has that for another consumer.
             let is_sent = receiver.inputs.contains(&index)
                 && !slot.is_module
                 && !receiver.has_value(slot)
                 && (is_exclusive || size <= TINY_VALUE_BYTES);
-            holds.push(slot.hold.clone().map(|hold| (hold, is_sent)));
+            let holders = &mut value.location.holders;
+            // This worker is the busiest source. With no holder, the receiver reads the blob's shards.
+            let has_other_source = matches!(slot.id, ValueId::Object(_))
+                && !(slot.is_module
+                    || slot.is_shared
+                    || is_sent && size <= MAX_HANDOVER_INLINE_BYTES)
+                && (size > CHUNK_BYTES || holders.iter().any(|node| *node != local_node));
+            if has_other_source {
+                holders.retain(|node| *node != local_node);
+            } else if slot.locality == Locality::Local && !holders.contains(&local_node) {
+                holders.push(local_node);
+            }
+            assignment.values.push(value);
+            holds.push(slot.hold.clone().filter(|_| !has_other_source).map(|hold| (hold, is_sent)));
         }
         // Consumers leave first, so that a producer's references are those that stay.
         for step in steps.into_iter().rev() {
@@ -369,6 +405,7 @@ impl<D: QueueData> RunEditor<'_, D> {
             }
             assigned.binding = assigned.binding.advance_by_handover();
             assigned.is_movable = assigned.binding.allows_handover();
+            assigned.is_copy |= is_copy;
             for edge in &assigned.edges {
                 if let Edge::Lazy(target) = edge {
                     let hash = self.run.lazy_thunks.get(target);

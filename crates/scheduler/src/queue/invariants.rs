@@ -48,7 +48,7 @@ impl<D: QueueData> Queue<D> {
         assert_eq!(self.shared.ready_count, ready_count);
         assert_eq!(self.shared.fetcher.count_reserved_bytes(), reserved_bytes);
         for turn in &self.shared.movable {
-            let stage = self.runs[&turn.ticket.run].steps[&turn.ticket.step].stage;
+            let stage = self.runs[&turn.step_id.run].steps[&turn.step_id.step].stage;
             let is_straggler = self.shared.stragglers.contains_key(turn);
             assert!(if is_straggler { stage == Stage::Executing } else { stage.is_ready() });
         }

@@ -5,7 +5,7 @@
 //! lookups miss: some executions are looked up while they run, ever more rarely, and a hit cancels one.
 
 use super::steps::Stage;
-use super::{Queue, QueueData, Run, RunEditor, Ticket};
+use super::{Queue, QueueData, Run, RunEditor, RunStepId};
 use crate::RunId;
 use hashfold_model::StepIndex;
 use std::collections::BTreeMap;
@@ -44,21 +44,21 @@ impl LookupPolicy {
 
 fn get_lookup_time<D: QueueData>(
     runs: &BTreeMap<RunId, Run<D>>,
-    (ticket, start_time): &(Ticket, Duration),
+    (step_id, start_time): &(RunStepId, Duration),
 ) -> Duration {
-    *start_time + runs.get(&ticket.run).map_or(Duration::ZERO, |run| run.lookups.get_interval())
+    *start_time + runs.get(&step_id.run).map_or(Duration::ZERO, |run| run.lookups.get_interval())
 }
 
 impl<D: QueueData> Queue<D> {
     /// Returns whether the step waited for the lookup. After a hit, the driver then finishes it.
-    pub fn handle_lookup(&mut self, ticket: Ticket, is_hit: bool) -> bool {
-        let is_waiting = self.edit_run(ticket.run, |editor| {
+    pub fn handle_lookup(&mut self, step_id: RunStepId, is_hit: bool) -> bool {
+        let is_waiting = self.edit_run(step_id.run, |editor| {
             let policy = &mut editor.run.lookups;
             policy.miss_count = if is_hit { 0 } else { policy.miss_count.saturating_add(1) };
-            let queued = editor.run.steps.get(&ticket.step);
+            let queued = editor.run.steps.get(&step_id.step);
             let is_waiting = queued.is_some_and(|queued| queued.stage == Stage::LookingUp);
             if is_waiting && !is_hit {
-                editor.route_step(ticket.step);
+                editor.route_step(step_id.step);
             }
             is_waiting
         });
@@ -72,10 +72,10 @@ impl<D: QueueData> Queue<D> {
 
     pub(super) fn look_up_long_steps(&mut self) {
         let now = self.shared.now;
-        let is_due = |entry: &mut (Ticket, Duration)| now >= get_lookup_time(&self.runs, entry);
+        let is_due = |entry: &mut (RunStepId, Duration)| now >= get_lookup_time(&self.runs, entry);
         let due: Vec<_> = self.shared.unchecked.extract_if(.., is_due).collect();
-        for (ticket, _) in due {
-            self.edit_run(ticket.run, |editor| editor.request_lookup(ticket.step));
+        for (step_id, _) in due {
+            self.edit_run(step_id.run, |editor| editor.request_lookup(step_id.step));
         }
     }
 }
@@ -96,7 +96,7 @@ impl<D: QueueData> RunEditor<'_, D> {
         if policy.last_lookup.is_none_or(|time| now >= time + policy.get_interval()) {
             self.request_lookup(step);
         } else {
-            self.shared.unchecked.push((Ticket { run: self.id, step }, now));
+            self.shared.unchecked.push((RunStepId { run: self.id, step }, now));
         }
     }
 }

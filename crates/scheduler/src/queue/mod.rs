@@ -18,16 +18,16 @@ mod tests;
 mod values;
 
 use crate::{
-    Assignment, Binding, ExecutionMode, KnownValue, LoadSignal, Route, RunContext, RunId,
+    Assignment, Binding, ExecutionMode, JobClass, KnownValue, LoadSignal, Route, RunContext, RunId,
     ShippedOperation, StepReport, StepRequest, ValueId, WorkerStatus,
 };
 use balancing::Balancer;
 use fairness::{Account, FairQueue};
 pub use fetching::Fetch;
 use fetching::Fetcher;
-pub use handover::Departure;
+pub use handover::{Departure, MAX_HANDOVER_INLINE_BYTES};
 use hashfold_model::{
-    Hash, Limits, Map, NodeIndex, NodeList, Operation, StepIndex, TenantId, Value,
+    Hash, JobId, Limits, Map, NodeIndex, NodeList, Operation, StepIndex, TenantWeights, Value,
 };
 use lookups::LookupPolicy;
 pub use occupancy::Occupancy;
@@ -66,7 +66,7 @@ pub struct QueueOptions {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Ticket {
+pub struct RunStepId {
     pub run: RunId,
     pub step: StepIndex,
 }
@@ -77,19 +77,19 @@ pub struct Ticket {
 struct Turn {
     depth: Reverse<u32>,
     rank: u32,
-    ticket: Ticket,
+    step_id: RunStepId,
 }
 
 /// A step with its resolved arguments.
 pub struct Task<D: QueueData> {
-    pub ticket: Ticket,
+    pub step_id: RunStepId,
     pub binding: Binding,
     pub run: D::Run,
     pub operation: Arc<Operation>,
     pub values: SmallVec<[Value; 5]>,
     /// The holders of each value.
     pub holders: SmallVec<[NodeList; 5]>,
-    /// The arguments of several chunks that other steps will read on this node too, each with
+    /// The arguments that other steps would read from this node's disk too, each with
     /// its unfinished readers here and whether it has many readers in the graph.
     pub reread_blobs: Vec<(Hash, u32, bool)>,
     pub limits: Limits,
@@ -193,7 +193,7 @@ struct Shared<D: QueueData> {
     /// When a step last started, or `ready_count` last became positive.
     last_start: Duration,
     /// The running steps that were not looked up, with their start times.
-    unchecked: Vec<(Ticket, Duration)>,
+    unchecked: Vec<(RunStepId, Duration)>,
     fetcher: Fetcher,
     effects: Effects<D>,
 }
@@ -211,6 +211,8 @@ pub struct Queue<D: QueueData> {
     balancer: Balancer,
     /// Runs with a step that waits for data.
     fetching_runs: Vec<RunId>,
+    /// Runs in which this worker is a gatherer.
+    gathering_runs: BTreeSet<RunId>,
     next_session: u64,
 }
 
@@ -230,7 +232,14 @@ impl<D: QueueData> Queue<D> {
             effects: Effects::default(),
         };
         let (runs, fetching_runs) = (BTreeMap::new(), Vec::new());
-        Self { runs, shared, balancer: Balancer::default(), fetching_runs, next_session: seed }
+        Self {
+            runs,
+            shared,
+            balancer: Balancer::default(),
+            fetching_runs,
+            gathering_runs: BTreeSet::new(),
+            next_session: seed,
+        }
     }
 
     /// Advances the clock. `free_slot_count` slots were unused since the previous call.
@@ -246,6 +255,10 @@ impl<D: QueueData> Queue<D> {
             remaining_count -= waiting_count;
             run.fetching_count > 0
         });
+    }
+
+    pub fn get_time(&self) -> Duration {
+        self.shared.now
     }
 
     /// Call it after each change, and after each `get_poll_interval`.
@@ -313,6 +326,9 @@ impl<D: QueueData> Queue<D> {
         if let Some(has_more_steps) = assignment.has_more_steps {
             self.balancer.record_assignment(self.shared.now, has_more_steps);
         }
+        if context.gatherers.contains(&self.shared.options.local_node) {
+            self.gathering_runs.insert(id);
+        }
         let run = self.open_run(id);
         run.header.get_or_insert_with(|| (context.clone(), create_attachment()));
         run.is_confirmed |= !assignment.is_provisional;
@@ -368,6 +384,7 @@ impl<D: QueueData> Queue<D> {
     /// Removes the run, and returns its attachment so that the driver can cancel its work.
     pub fn remove_run(&mut self, id: RunId) -> Option<D::Run> {
         self.edit_run(id, |editor| editor.clear());
+        self.gathering_runs.remove(&id);
         self.runs.remove(&id)?.header.map(|(_, attachment)| attachment)
     }
 
@@ -410,10 +427,29 @@ impl<D: QueueData> Queue<D> {
         self.shared.runnable.len()
     }
 
-    /// The tenants of which a step other than a sampled check waits for a slot, with repetitions.
-    pub fn iterate_waiting_tenants(&self) -> impl Iterator<Item = TenantId> + '_ {
+    pub fn get_weights(&self) -> &TenantWeights {
+        &self.shared.runnable.weights
+    }
+
+    pub fn set_weights(&mut self, weights: Arc<TenantWeights>) {
+        self.shared.runnable.weights = weights;
+    }
+
+    /// Adds `elapsed` to the runs with runnable steps, for each slot that `count_taken_slots` says other
+    /// jobs keep from them.
+    pub fn add_queued_time(&mut self, elapsed: Duration, count_taken_slots: impl Fn(JobId) -> u32) {
+        for (account, step_id, step_count) in self.shared.runnable.iterate_first_steps() {
+            if let Some(run) = self.runs.get_mut(&step_id.run).filter(|_| !account.is_background) {
+                let slot_count = u64::from(count_taken_slots(account.job)).min(step_count as u64);
+                run.status.queued_us += elapsed.as_micros() as u64 * slot_count;
+            }
+        }
+    }
+
+    /// The classes of which a step other than a sampled check waits for a slot, with repetitions.
+    pub fn iterate_waiting_classes(&self) -> impl Iterator<Item = JobClass> + '_ {
         let accounts = self.shared.runnable.iterate_waiting_accounts();
-        accounts.filter(|account| !account.is_background).map(|account| account.tenant)
+        accounts.filter(|account| !account.is_background).map(|account| account.class)
     }
 
     /// The run's steps that can finish here without its coordinator. With none, the run may be
@@ -445,14 +481,14 @@ impl<D: QueueData> Queue<D> {
         self.start_eligible_step(|_| true)
     }
 
-    /// Like `start_step`, for a step of an eligible tenant that is no sampled check.
-    pub fn start_tenant_step(&mut self, is_eligible: impl Fn(TenantId) -> bool) -> Option<Task<D>> {
-        self.start_eligible_step(|account| !account.is_background && is_eligible(account.tenant))
+    /// Like `start_step`, for a step of an eligible class that is no sampled check.
+    pub fn start_class_step(&mut self, is_eligible: impl Fn(JobClass) -> bool) -> Option<Task<D>> {
+        self.start_eligible_step(|account| !account.is_background && is_eligible(account.class))
     }
 
     fn start_eligible_step(&mut self, is_eligible: impl Fn(Account) -> bool) -> Option<Task<D>> {
         loop {
-            let Ticket { run, step } = self.shared.runnable.pop(&is_eligible)?;
+            let RunStepId { run, step } = self.shared.runnable.pop(&is_eligible)?;
             if let Some(task) = self.edit_run(run, |editor| editor.start_step(step)).flatten() {
                 return Some(task);
             }
@@ -462,7 +498,7 @@ impl<D: QueueData> Queue<D> {
     /// Accounts for an execution that held a slot for `executing` and streamed for `waiting`.
     pub fn add_execution_time(&mut self, task: &Task<D>, executing: Duration, waiting: Duration) {
         const RECENT_STEP_COUNT: u64 = 16;
-        let Some(run) = self.runs.get_mut(&task.ticket.run) else { return };
+        let Some(run) = self.runs.get_mut(&task.step_id.run) else { return };
         let executing_us = executing.as_micros() as u64;
         run.status.execution_count += 1;
         run.status.executing_us += executing_us;
@@ -478,7 +514,7 @@ impl<D: QueueData> Queue<D> {
 impl<D: QueueData> RunEditor<'_, D> {
     fn get_turn(&self, step: StepIndex, rank: u32) -> Turn {
         let depth = self.run.header.as_ref().map_or(0, |(context, _)| context.depth);
-        Turn { depth: Reverse(depth), rank, ticket: Ticket { run: self.id, step } }
+        Turn { depth: Reverse(depth), rank, step_id: RunStepId { run: self.id, step } }
     }
 
     /// Takes the run out of the shared state.

@@ -25,7 +25,7 @@ impl<D: QueueData> Queue<D> {
             let Occupancy { live_bytes, is_active } = jobs.entry(context.job).or_default();
             *is_active |= run.status.queued_count + run.status.active_count > 0;
             let slots = run.values.iter().filter(|slot| matches!(slot.id, ValueId::Step(_)));
-            // A value without a consumer here may be lent to another node.
+            // A value without a consumer here may be pinned for another node.
             let locations = slots.filter_map(|s| s.location.as_ref().or(s.dead_location.as_ref()));
             for location in locations.filter(|location| is_pinned(&location.handle.hash)) {
                 *live_bytes = live_bytes.saturating_add(location.handle.size);

@@ -2,7 +2,7 @@
 
 use super::fetching::Locality;
 use super::values::SlotIndex;
-use super::{Account, Arrival, Queue, QueueData, RunEditor, Task, Ticket};
+use super::{Account, Arrival, Queue, QueueData, RunEditor, RunStepId, Task};
 use crate::{
     AssignedStep, Binding, ExecutionMode, KnownValue, MissingInput, Route, StepReport, StepResult,
     ValueId,
@@ -13,6 +13,9 @@ use hashfold_model::{
 };
 use smallvec::SmallVec;
 use std::{sync::Arc, time::Duration};
+
+/// Each read of an execution searches its `reread_blobs`.
+const MAX_SMALL_REREAD_COUNT: usize = 64;
 
 /// A value that only saves time if its consumer changes is kept if that saves more than this. It is
 /// about ten times what new memory and a write cost.
@@ -94,67 +97,70 @@ impl<D: QueueData> Queue<D> {
     /// Ends a step that has an outcome, and passes its value on. The driver reports it.
     pub fn finish_step(
         &mut self,
-        ticket: Ticket,
+        step_id: RunStepId,
         key_prefix: u64,
         value: Option<ProducedValue<D>>,
     ) -> Completion {
-        let finish = |editor: &mut RunEditor<D>| editor.finish_step(ticket.step, key_prefix, value);
-        self.edit_run(ticket.run, finish).flatten().unwrap_or_default()
+        let finish =
+            |editor: &mut RunEditor<D>| editor.finish_step(step_id.step, key_prefix, value);
+        self.edit_run(step_id.run, finish).flatten().unwrap_or_default()
     }
 
     /// The holds of the step's inputs, for a result that may be or contain one of them.
-    pub fn list_input_holds(&self, ticket: Ticket) -> Vec<D::Hold> {
-        let Some(run) = self.runs.get(&ticket.run) else { return Vec::new() };
-        let inputs = run.steps.get(&ticket.step).into_iter().flat_map(|queued| &queued.inputs);
+    pub fn list_input_holds(&self, step_id: RunStepId) -> Vec<D::Hold> {
+        let Some(run) = self.runs.get(&step_id.run) else { return Vec::new() };
+        let inputs = run.steps.get(&step_id.step).into_iter().flat_map(|queued| &queued.inputs);
         inputs.filter_map(|index| run.values[*index].hold.clone()).collect()
     }
 
     /// Ends a step that has no outcome.
-    pub fn fail_step(&mut self, ticket: Ticket, result: StepResult) {
-        self.edit_run(ticket.run, |editor| {
-            if let Some(queued) = editor.remove_step(ticket.step) {
-                editor.push_report(ticket.step, queued.assigned.binding, result);
+    pub fn fail_step(&mut self, step_id: RunStepId, result: StepResult) {
+        self.edit_run(step_id.run, |editor| {
+            if let Some(queued) = editor.remove_step(step_id.step) {
+                editor.push_report(step_id.step, queued.assigned.binding, result);
             }
         });
     }
 
     /// Stops a step that could not read `object`, which one of its inputs may reach.
-    pub fn block_step(&mut self, ticket: Ticket, object: Hash) {
-        self.edit_run(ticket.run, |editor| editor.block_step(ticket.step, object));
+    pub fn block_step(&mut self, step_id: RunStepId, object: Hash) {
+        self.edit_run(step_id.run, |editor| editor.block_step(step_id.step, object));
     }
 
     /// Reports `object`, and the `other_objects` that the step's inputs also lack.
     pub fn report_missing_objects(
         &mut self,
-        ticket: Ticket,
+        step_id: RunStepId,
         object: Hash,
         other_objects: Set<Hash>,
     ) {
-        self.edit_run(ticket.run, |e| e.report_missing_objects(ticket.step, object, other_objects));
+        self.edit_run(step_id.run, |e| {
+            e.report_missing_objects(step_id.step, object, other_objects)
+        });
     }
 
     /// Makes a step whose execution was discarded wait for a slot again.
-    pub fn requeue_step(&mut self, ticket: Ticket) {
-        self.edit_run(ticket.run, |editor| editor.restart_step(ticket.step));
+    pub fn requeue_step(&mut self, step_id: RunStepId) {
+        self.edit_run(step_id.run, |editor| editor.restart_step(step_id.step));
     }
 
     /// Frees the step's slot until `resume_step`.
-    pub fn suspend_step(&mut self, ticket: Ticket) {
-        self.set_awaiting(ticket, true);
+    pub fn suspend_step(&mut self, step_id: RunStepId) {
+        self.set_awaiting(step_id, true);
     }
 
     /// Counts a step that keeps its instance as suspended, or as executing again.
-    pub fn set_awaiting(&mut self, ticket: Ticket, is_awaiting: bool) {
+    pub fn set_awaiting(&mut self, step_id: RunStepId, is_awaiting: bool) {
         let stage = if is_awaiting { Stage::Suspended } else { Stage::Executing };
-        self.edit_run(ticket.run, |editor| editor.set_stage(ticket.step, stage));
+        self.edit_run(step_id.run, |editor| editor.set_stage(step_id.step, stage));
     }
 
-    pub fn resume_step(&mut self, ticket: Ticket, continuation: Box<D::Continuation>) {
-        self.edit_run(ticket.run, |editor| {
-            if let Some(queued) = editor.run.steps.get_mut(&ticket.step) {
+    pub fn resume_step(&mut self, step_id: RunStepId, continuation: Box<D::Continuation>) {
+        self.edit_run(step_id.run, |editor| {
+            if let Some(queued) = editor.run.steps.get_mut(&step_id.step) {
                 queued.continuation = Some(continuation);
                 queued.may_hit = false;
-                editor.make_runnable(ticket.step);
+                editor.make_runnable(step_id.step);
             }
         });
     }
@@ -181,7 +187,7 @@ impl<D: QueueData> RunEditor<'_, D> {
         let turn = self.get_turn(step, rank);
         let shared = &mut *self.shared;
         if previous == Stage::Executing {
-            shared.unchecked.retain(|(ticket, _)| *ticket != turn.ticket);
+            shared.unchecked.retain(|(step_id, _)| *step_id != turn.step_id);
             shared.remove_straggler(&turn);
         }
         if previous.is_ready() == stage.is_ready() || mode.is_background() {
@@ -348,7 +354,7 @@ impl<D: QueueData> RunEditor<'_, D> {
                 is_exclusive,
                 key_prefix,
                 bytes: None,
-                loan: None,
+                remote_pin: None,
             };
             let hold = arrival.hold.clone();
             self.deliver_value(value, hold, Route { step, destinations, exports, pushes_bytes });
@@ -461,9 +467,17 @@ impl<D: QueueData> RunEditor<'_, D> {
             } else {
                 let slot = &self.run.values[*inputs.next()?];
                 let location = slot.location.as_ref()?;
-                if location.handle.size > CHUNK_BYTES
-                    && (slot.is_shared || slot.reference_count > 1)
-                {
+                // The memory cache has a small intermediate, and soon a small shared input.
+                let is_reread = match location.handle.size > CHUNK_BYTES {
+                    true => slot.is_shared || slot.reference_count > 1,
+                    false => {
+                        matches!(slot.id, ValueId::Object(_))
+                            && !(slot.is_shared || slot.is_module)
+                            && slot.reference_count > 1
+                            && reread_blobs.len() < MAX_SMALL_REREAD_COUNT
+                    }
+                };
+                if is_reread {
                     reread_blobs.push((location.handle.hash, slot.reference_count, slot.is_shared));
                 }
                 values.push(Value::substitute(*edge, location.handle));
@@ -471,7 +485,7 @@ impl<D: QueueData> RunEditor<'_, D> {
             }
         }
         Some(Task {
-            ticket: Ticket { run: self.id, step },
+            step_id: RunStepId { run: self.id, step },
             binding,
             run: self.run.header.as_ref()?.1.clone(),
             operation: queued.operation.clone(),

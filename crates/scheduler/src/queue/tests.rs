@@ -31,7 +31,7 @@ fn create_value(id: ValueId, size: u64, holders: &[NodeIndex]) -> KnownValue {
         is_exclusive: true,
         key_prefix: None,
         bytes: None,
-        loan: None,
+        remote_pin: None,
     }
 }
 
@@ -58,6 +58,7 @@ fn create_assignment(inputs: &[&[Edge]], mut values: Vec<KnownValue>) -> Assignm
             is_returned: false,
             is_transient: false,
             is_movable: true,
+            is_copy: false,
             timeout_count: 0,
             requires_bytes: false,
             mode: ExecutionMode::First,
@@ -121,7 +122,7 @@ impl Worker {
     fn start_step(&mut self) -> Option<StepIndex> {
         let task = self.queue.start_step()?;
         self.free_slot_count = 0;
-        Some(task.ticket.step)
+        Some(task.step_id.step)
     }
 
     /// Returns the hold of the step's value.
@@ -129,7 +130,7 @@ impl Worker {
         let (hold, location) = (Rc::default(), create_location(ValueId::Step(step), 8, &[0]));
         let arrival = Arrival { is_local: true, hold: Some(Rc::clone(&hold)) };
         let value = ProducedValue { location, arrival, duration: Some(Duration::ZERO) };
-        self.queue.finish_step(Ticket { run: RUN, step }, 0, Some(value));
+        self.queue.finish_step(RunStepId { run: RUN, step }, 0, Some(value));
         self.free_slot_count = 1;
         hold
     }
@@ -207,7 +208,7 @@ fn a_step_reports_all_its_missing_inputs_and_keeps_the_others() {
         worker.queue.handle_fetch(fetch, result);
     }
     let (task, object) = worker.poll_effects().losses.pop().unwrap();
-    worker.queue.report_missing_objects(task.ticket, object, [second].into_iter().collect());
+    worker.queue.report_missing_objects(task.step_id, object, [second].into_iter().collect());
     let (_, report) = worker.poll_effects().reports.pop().unwrap();
     assert!(matches!(report.result, StepResult::Missing(missing) if missing.inputs.len() == 2));
     assert!(is_live(&hold));
@@ -215,16 +216,16 @@ fn a_step_reports_all_its_missing_inputs_and_keeps_the_others() {
 
 #[test]
 fn a_resumed_step_that_misses_an_input_starts_again_with_its_next_assignment() {
-    let (mut worker, ticket) = (Worker::new(0), Ticket { run: RUN, step: 0 });
+    let (mut worker, step_id) = (Worker::new(0), RunStepId { run: RUN, step: 0 });
     let input = create_value(ValueId::Step(7), 100, &[0]);
     let mut assignment = create_assignment(&[&[Edge::Strict(7)]], vec![input.clone()]);
     worker.take_assignment(assignment.clone());
     assert_eq!(worker.start_step(), Some(0));
-    worker.queue.suspend_step(ticket);
-    worker.queue.resume_step(ticket, Box::new(()));
-    worker.queue.block_step(ticket, input.location.handle.hash);
+    worker.queue.suspend_step(step_id);
+    worker.queue.resume_step(step_id, Box::new(()));
+    worker.queue.block_step(step_id, input.location.handle.hash);
     let (_, object) = worker.poll_effects().losses.pop().unwrap();
-    worker.queue.report_missing_objects(ticket, object, Default::default());
+    worker.queue.report_missing_objects(step_id, object, Default::default());
     assert_eq!(worker.start_step(), None);
 
     assignment.steps[0].binding = assignment.steps[0].binding.advance_by_assignment();
@@ -241,7 +242,7 @@ fn a_step_that_waits_for_a_recomputation_holds_no_budget() {
     let fetches = worker.take_assignment(create_assignment(&inputs, vec![lost, large])).fetches;
     worker.queue.handle_fetch(&fetches[0], Err(fetches[0].location.handle.hash));
     let (task, object) = worker.poll_effects().losses.pop().unwrap();
-    worker.queue.report_missing_objects(task.ticket, object, Default::default());
+    worker.queue.report_missing_objects(task.step_id, object, Default::default());
     worker.queue.handle_fetch(&fetches[1], Ok(Rc::default()));
     assert_eq!(worker.queue.shared.fetcher.count_reserved_bytes(), 0);
 }
@@ -324,13 +325,13 @@ fn lookups_become_rare_while_they_miss_and_precede_execution_after_a_hit() {
     for time_ms in 0..1000 {
         let step = worker.start_step().unwrap();
         for task in worker.poll_at(time_ms).lookups {
-            assert!(!worker.queue.handle_lookup(task.ticket, false));
+            assert!(!worker.queue.handle_lookup(task.step_id, false));
             lookup_count += 1;
         }
         worker.finish_step(step);
     }
     assert!((5..15).contains(&lookup_count), "lookup_count = {lookup_count}");
-    worker.queue.handle_lookup(Ticket { run: RUN, step: 0 }, true);
+    worker.queue.handle_lookup(RunStepId { run: RUN, step: 0 }, true);
     assignment.steps = last;
     assert_eq!(worker.take_assignment(assignment).lookups.len(), 1);
 }
@@ -382,14 +383,16 @@ fn value_that_precedes_its_consumer_is_live_until_that_finishes() {
 fn straggler_is_copied_once_and_keeps_running() {
     let (mut slow, mut idle) = (Worker::new(0), Worker::new(1));
     slow.take_assignment(create_assignment(&[&[]], Vec::new()));
-    let ticket = Ticket { run: RUN, step: slow.start_step().unwrap() };
+    let step_id = RunStepId { run: RUN, step: slow.start_step().unwrap() };
     assert_eq!(slow.offer_steps(&mut idle, 1000), []);
     for (time_ms, expected_steps) in [(2000, &[0][..]), (4000, &[])] {
-        slow.queue.offer_copy(ticket, Duration::from_secs(1));
+        slow.queue.offer_copy(step_id, Duration::from_secs(1));
         assert_eq!(slow.offer_steps(&mut idle, time_ms), expected_steps);
     }
     assert_eq!(idle.start_step(), Some(0));
     assert_eq!(slow.queue.get_status(RUN).unwrap().0.active_count, 2, "the step and its handover");
+    idle.queue.offer_copy(step_id, Duration::from_secs(1));
+    assert_eq!(idle.offer_steps(&mut Worker::new(0), 6000), [], "a copy is not copied");
 }
 
 #[test]
@@ -397,9 +400,9 @@ fn executing_step_is_not_copied_after_it_returns_with_its_last_handover() {
     for is_offered_earlier in [false, true] {
         let (mut slow, mut idle) = (Worker::new(0), Worker::new(1));
         slow.take_assignment(create_assignment(&[&[]], Vec::new()));
-        let ticket = Ticket { run: RUN, step: slow.start_step().unwrap() };
+        let step_id = RunStepId { run: RUN, step: slow.start_step().unwrap() };
         if is_offered_earlier {
-            slow.queue.offer_copy(ticket, Duration::from_secs(1));
+            slow.queue.offer_copy(step_id, Duration::from_secs(1));
         }
         let mut assignment = create_assignment(&[&[]], Vec::new());
         let assigned = &mut assignment.steps[0];
@@ -408,7 +411,7 @@ fn executing_step_is_not_copied_after_it_returns_with_its_last_handover() {
         }
         assigned.is_movable = false;
         slow.take_assignment(assignment);
-        slow.queue.offer_copy(ticket, Duration::from_secs(1));
+        slow.queue.offer_copy(step_id, Duration::from_secs(1));
         assert_eq!(slow.offer_steps(&mut idle, 2000), []);
     }
 }
@@ -476,4 +479,28 @@ fn a_handover_ends_at_its_size_limit() {
     };
     let (departure, _) = worker.queue.handle_step_request(1, &request, 0);
     assert_eq!(departure.unwrap().assignment.steps.len(), 4);
+}
+
+#[test]
+fn a_step_leaves_its_input_only_if_the_transfer_is_short_against_its_time_or_its_wait() {
+    // The transfer takes about 80 ms.
+    for (step_ms, step_count, expected_count) in [(5, 100, 0), (5, 600, 1), (100, 5, 1)] {
+        let inputs = Vec::from_iter((1..=step_count).map(|index| [Edge::Object(index)]));
+        let values = (1..=step_count).map(|i| create_value(ValueId::Object(i), 4 * MEGABYTE, &[0]));
+        let inputs = Vec::from_iter(inputs.iter().map(|edges| &edges[..]));
+        let mut worker = Worker::new(0);
+        worker.take_assignment(create_assignment(&inputs, values.collect()));
+        let task = worker.queue.start_step().unwrap();
+        worker.queue.add_execution_time(&task, Duration::from_millis(step_ms), Duration::ZERO);
+        let request = StepRequest {
+            idle_slot_count: 1,
+            max_step_count: 1,
+            bytes_per_second: 100 * MEGABYTE,
+            accepts_any_transfer: true,
+            is_slow: false,
+            shared_inputs: Vec::new(),
+        };
+        let (departure, _) = worker.queue.handle_step_request(1, &request, 0);
+        assert_eq!(departure.map_or(0, |found| found.assignment.steps.len()), expected_count);
+    }
 }

@@ -149,7 +149,7 @@ impl<D: QueueData> ValueSlot<D> {
             is_exclusive: false,
             key_prefix,
             bytes: None,
-            loan: None,
+            remote_pin: None,
         })
     }
 }
@@ -191,7 +191,7 @@ impl<D: QueueData> RunEditor<'_, D> {
         let slot = &mut self.run.values[index];
         let is_known = slot.location.is_some();
         let was_local = is_known && slot.locality == Locality::Local;
-        // A loan must not replace the hold of bytes that are already here.
+        // A remote pin must not replace the hold of bytes that are already here.
         let is_better = arrival.hold.is_some() && (arrival.is_local || !was_local);
         let released = match is_better || !is_known {
             true => std::mem::replace(&mut slot.hold, arrival.hold),

@@ -5,7 +5,7 @@ mod objects;
 mod steps;
 
 use crate::checker::{Job, Promise};
-use crate::client::{Client, QuotaLedger};
+use crate::client::{Client, UploadHistory};
 use crate::cluster::{Cluster, wait_until};
 use crate::faults::{FaultInjector, Loss, RECOVERY_TIMEOUT};
 use crate::random::Random;
@@ -25,7 +25,7 @@ pub struct Audit {
     pub injector: FaultInjector,
     pub loss: Loss,
     pub client: Client,
-    pub quota_ledger: QuotaLedger,
+    pub upload_history: UploadHistory,
     pub random: Random,
 }
 
@@ -105,7 +105,7 @@ impl Audit {
             // An upload that its client gave up may take effect after a deletion.
             let requests = &self.cluster.running_requests;
             wait_until(RECOVERY_TIMEOUT, || Arc::strong_count(requests) == 1).await;
-            self.client.audit_quota(std::mem::take(&mut self.quota_ledger)).await?;
+            self.client.audit_quota(std::mem::take(&mut self.upload_history)).await?;
             self.check_reclamation().await?;
         }
         Ok(())

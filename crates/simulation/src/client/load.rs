@@ -4,11 +4,12 @@ use super::{Client, Result};
 use crate::checker::{Job, QueryKind};
 use crate::dataset::Upload;
 use crate::workload::Workload;
-use hashfold_model::{Hash, TenantId};
+use hashfold_model::{Hash, Priority, TenantId};
 use hashfold_node::{JobOptions, Uploader};
 use std::sync::Arc;
 use tokio::time::sleep;
 
+const BURST_JOB_COUNT: usize = 3;
 const MAX_LOOKUP_KEY_COUNT: usize = 20;
 /// Of the order of an upload's duration.
 const MAX_RACE_OFFSET_MS: u64 = 32;
@@ -151,8 +152,27 @@ impl Client {
         JobOptions {
             execute_twice: self.random.draw_bool(0.2),
             requires_acceptance: self.random.draw_bool(0.5),
+            priority: match self.cluster.settings.is_overloaded {
+                true => self.random.choose_value([Priority::Low, Priority::Normal, Priority::High]),
+                false => Priority::Normal,
+            },
             ..JobOptions::default()
         }
+    }
+
+    /// Submits jobs at the same instant, so that some wait for the memory of the others.
+    async fn submit_burst(&mut self, tenant: TenantId, workload: Arc<Workload>) -> Result<()> {
+        let jobs = [(); BURST_JOB_COUNT].map(|()| {
+            let mut client =
+                Self::new(self.cluster.clone(), self.random.draw_seed(), self.retry_timeout);
+            let workload = workload.clone();
+            async move {
+                let (graph, options) = (workload.graph.clone(), client.draw_job_options());
+                let job = client.submit_job(tenant, workload, graph, options).await?;
+                client.wait_for_outputs(&job).await.map(drop)
+            }
+        });
+        futures::future::join_all(jobs).await.into_iter().collect()
     }
 
     async fn submit_random_job(
@@ -175,6 +195,9 @@ impl Client {
             Uploader { tenant, is_input: self.random.draw_bool(0.5), client_epoch: None };
         self.upload_objects(uploader, &workload.inputs[..uploaded_count]).await?;
         let (mut graph, mut options) = (workload.graph.clone(), self.draw_job_options());
+        if self.cluster.settings.is_overloaded && self.random.draw_bool(0.4) {
+            return self.submit_burst(tenant, workload).await;
+        }
         match self.random.draw_count(0..20) {
             0..2 => {
                 graph = workload.create_limited_graph(1_000_000 * self.random.draw_magnitude(100))

@@ -9,7 +9,7 @@ mod removals;
 
 pub use jobs::UNKNOWN_INPUT_PREFIX;
 pub use load::Load;
-pub use quota::{QUOTA_TENANT, QuotaLedger};
+pub use quota::{QUOTA_TENANT, UploadHistory};
 pub use removals::Deletion;
 
 use crate::cluster::Cluster;
@@ -42,6 +42,10 @@ impl Client {
         Self { cluster, random: Random::new(seed), retry_timeout }
     }
 
+    pub fn advance_time(&self) -> u64 {
+        self.cluster.checker.advance_time()
+    }
+
     /// Runs `request` inside random nodes until it succeeds.
     pub async fn call<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
         &mut self,
@@ -50,7 +54,12 @@ impl Client {
         let deadline = Instant::now() + self.retry_timeout;
         let mut error = "no node is ready".to_owned();
         loop {
-            if let Some(node) = self.random.choose_item(&self.cluster.list_running_nodes()) {
+            let mut nodes = self.cluster.list_running_nodes();
+            // Only submissions to the same node wait for one another.
+            if self.cluster.settings.is_overloaded && self.random.draw_bool(0.75) {
+                nodes.truncate(1);
+            }
+            if let Some(node) = self.random.choose_item(&nodes) {
                 let (tasks, handling) = (node.tasks().clone(), request(node.clone()));
                 let running_request = self.cluster.running_requests.clone();
                 let reply = tasks.spawn_with_result(async move {

@@ -19,7 +19,7 @@ const OPERATION_COUNT: usize = 10;
 
 /// The size of each upload, by the hash of its root. Uploads share no objects.
 #[derive(Default)]
-pub struct QuotaLedger {
+pub struct UploadHistory {
     /// Confirmed, and no deletion has begun.
     kept: BTreeMap<Hash, u64>,
     /// Any attempt may have stored them, so only the audit's deletion ends this.
@@ -68,10 +68,14 @@ impl Client {
         .await
     }
 
-    pub async fn run_quota_load(mut self, ledger: Arc<Mutex<QuotaLedger>>, max_interval_ms: u64) {
+    pub async fn run_quota_load(
+        mut self,
+        history: Arc<Mutex<UploadHistory>>,
+        max_interval_ms: u64,
+    ) {
         for _ in 0..OPERATION_COUNT {
             sleep(self.random.draw_duration(max_interval_ms)).await;
-            let deleted = self.random.draw_bool(0.25).then(|| ledger.lock().kept.pop_first());
+            let deleted = self.random.draw_bool(0.25).then(|| history.lock().kept.pop_first());
             if let Some((hash, _)) = deleted.flatten() {
                 self.delete_quota_uploads(vec![hash]).await.ok();
                 continue;
@@ -82,16 +86,16 @@ impl Client {
                 upload = Upload::from_entries(&[upload]);
             }
             let entries = upload.0.iter().map(|o| (o.handle().hash, o.bytes().len() as u64));
-            ledger.lock().sent.extend(entries);
-            let earlier_uploads = ledger.lock().kept.clone();
+            history.lock().sent.extend(entries);
+            let earlier_uploads = history.lock().kept.clone();
             if self.upload_within_quota(&upload).await == Ok(true) {
-                let mut ledger = ledger.lock();
+                let mut history = history.lock();
                 let concurrent_uploads =
-                    ledger.kept.iter().filter(|(hash, _)| !earlier_uploads.contains_key(hash));
+                    history.kept.iter().filter(|(hash, _)| !earlier_uploads.contains_key(hash));
                 let concurrent_bytes = concurrent_uploads.map(|(_, size_bytes)| size_bytes).sum();
-                ledger.kept.insert(upload.get_handle().hash, upload.count_bytes());
+                history.kept.insert(upload.get_handle().hash, upload.count_bytes());
                 self.cluster.checker.check_quota(
-                    ledger.kept.values().sum(),
+                    history.kept.values().sum(),
                     concurrent_bytes,
                     LIMIT_BYTES,
                 );
@@ -113,8 +117,8 @@ impl Client {
     }
 
     /// The count must cover the tenant's uploads, and their deletion must free the whole quota.
-    pub async fn audit_quota(&mut self, ledger: QuotaLedger) -> Result<(), (Promise, String)> {
-        let QuotaLedger { kept, sent } = ledger;
+    pub async fn audit_quota(&mut self, history: UploadHistory) -> Result<(), (Promise, String)> {
+        let UploadHistory { kept, sent } = history;
         let auditing = async {
             self.wait_for_stored_bytes(kept.values().sum()..=sent.values().sum()).await?;
             self.delete_quota_uploads(sent.into_keys().collect()).await?;

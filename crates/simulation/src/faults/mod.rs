@@ -215,7 +215,7 @@ impl FaultInjector {
                 match latency.as_millis() % 3 {
                     0 => cluster.get_processor(target).set_slowdown_factor(100),
                     1 => cluster.network.limit_link(target, 200_000),
-                    _ => {}
+                    _ => cluster.get_processor(target).set_starved(true),
                 }
             }
             Fault::FillDisk => {
@@ -370,6 +370,7 @@ impl FaultInjector {
             disk.set_capacity(None);
             disk.fail_next_syncs(0);
             self.cluster.get_processor(index).set_slowdown_factor(1);
+            self.cluster.get_processor(index).set_starved(false);
             disk.set_sync_latency(self.random.draw_duration(4));
             self.cluster.find_node(index).inspect(|node| node.tasks().resume());
             self.cluster.start_node(index).await;

@@ -15,7 +15,7 @@ use tokio::time::Instant;
 const LINK_BYTES_PER_SECOND: f64 = 100e6;
 /// Within this time of a step's end, its record is written.
 const RECORDING_TIME: Duration = Duration::from_secs(1);
-/// Workers collect releases for 25 ms, and a handover passes a loan on.
+/// Workers collect releases for 25 ms, and a handover passes a remote pin on.
 const RELEASE_TIME: Duration = Duration::from_millis(100);
 /// A slow node notices three stalls, and each message to it waits for the end of another.
 const COPY_DELAY: Duration = Duration::from_millis(800);

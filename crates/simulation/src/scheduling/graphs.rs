@@ -163,7 +163,7 @@ impl TimedGraph {
 }
 
 impl Step {
-    /// The formula of `docs/cli.md`, for a procedure that reports no bytes.
+    /// The formula of `docs/billing.md`, for a procedure that reports no bytes.
     pub fn compute_price(&self) -> u64 {
         1 + self.duration.as_millis() as u64
     }

@@ -2,7 +2,7 @@
 //! no data may be reported as lost, and the bills must equal the oracle's.
 
 use super::{OWNER, Script, list_root_hashes};
-use crate::client::{QuotaLedger, Result, describe_error};
+use crate::client::{Result, UploadHistory, describe_error};
 use crate::cluster::{StopKind, wait_until};
 use crate::faults::RECOVERY_TIMEOUT;
 use crate::workload::Workload;
@@ -117,7 +117,7 @@ impl Script {
         let files = self.generate_files(DELETED_FILE_COUNT);
         self.client.upload_objects(OWNER, &files).await?;
         self.client.delete_objects(OWNER, list_root_hashes(&files), false).await?;
-        self.client.audit_quota(QuotaLedger::default()).await.map_err(|(_, error)| error)?;
+        self.client.audit_quota(UploadHistory::default()).await.map_err(|(_, error)| error)?;
         self.client.release_job(OWNER, job.id).await?;
         sleep_until(end_time).await;
         let nodes = self.cluster.list_running_nodes();

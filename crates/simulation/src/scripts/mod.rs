@@ -9,12 +9,14 @@ mod growth;
 mod interrupted_removal;
 mod lasting_faults;
 mod literal_inputs;
+mod refs;
 mod removals;
 mod removed_coordinator;
 mod repair_beside_full_disk;
 mod repeated_deletion;
 mod restore;
 mod shared_entries;
+mod shares;
 mod successive_failures;
 mod two_outages;
 mod wait_after_replacement;
@@ -72,6 +74,8 @@ pub async fn run_script(cluster: &Arc<Cluster>, random: &mut Random) -> bool {
         Scenario::InheritedDirectory => create_script().run_inherited_directory().await,
         Scenario::PublicationOutage => create_script().run_publication_outage().await,
         Scenario::RepeatedDeletion => create_script().run_repeated_deletion().await,
+        Scenario::Refs => create_script().run_refs().await,
+        Scenario::Shares => create_script().run_shares().await,
         Scenario::Restore => create_script().run_restore().await,
         Scenario::TwoOutages => create_script().run_two_outages().await,
         Scenario::SuccessiveFailures => create_script().run_successive_failures().await,

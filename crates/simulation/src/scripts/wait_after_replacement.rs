@@ -1,4 +1,5 @@
-//! Three nodes return with empty disks, and clients wait for finished jobs before the ledger lists that.
+//! Three nodes return with empty disks, and clients wait for finished jobs before the loss registry
+//! lists that.
 
 use super::{OWNER, Script};
 use crate::client::{Client, Result};

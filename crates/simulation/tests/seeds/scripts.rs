@@ -140,3 +140,15 @@ fn stripes_survive_the_scripts_that_move_or_lose_disks() {
         assert!(reports.iter().any(|report| report.max_shard_count > 0));
     }
 }
+
+#[test]
+fn a_ref_keeps_its_object_or_is_refused() {
+    let options = Options { scenario: Some(Scenario::Refs), ..Options::default() };
+    assert_no_violation(&collect_reports(0..6, &options));
+}
+
+#[test]
+fn a_recipient_keeps_only_the_inputs_of_its_started_jobs() {
+    let options = Options { scenario: Some(Scenario::Shares), ..Options::default() };
+    assert_no_violation(&collect_reports(0..4, &options));
+}

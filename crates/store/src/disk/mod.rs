@@ -107,8 +107,7 @@ pub trait DiskFile: Send + Sync {
         self.read_range(offset, length).map(Bytes::from)
     }
 
-    /// Like [`Self::write_at`], but may bypass the page cache. `offset` and the length of `bytes` are
-    /// multiples of 4 KiB.
+    /// Like [`Self::write_at`], but may bypass the page cache. `offset` is a multiple of 4 KiB.
     fn write_directly(&self, offset: u64, bytes: &[u8]) -> Result<()> {
         self.write_at(offset, bytes)
     }

@@ -50,11 +50,13 @@ pub fn read_directly(file: &File, offset: u64, length: usize) -> Option<Bytes> {
     })
 }
 
-/// Returns false after any error or short write, which an ordinary write then classifies.
-pub fn write_directly(file: &File, offset: u64, bytes: &[u8]) -> bool {
-    let mut buffer = Vec::<u8>::with_capacity(bytes.len() + ALIGNMENT_BYTES);
+/// Writes the whole pages of `bytes`, and returns their length. Returns 0 after any error or short
+/// write, which an ordinary write then classifies.
+pub fn write_directly(file: &File, offset: u64, bytes: &[u8]) -> usize {
+    let length = bytes.len() - bytes.len() % ALIGNMENT_BYTES;
+    let mut buffer = Vec::<u8>::with_capacity(length + ALIGNMENT_BYTES);
     let start = buffer.as_ptr().addr().wrapping_neg() % ALIGNMENT_BYTES;
     buffer.resize(start, 0);
-    buffer.extend_from_slice(bytes);
-    rustix::io::pwrite(file, &buffer[start..], offset) == Ok(bytes.len())
+    buffer.extend_from_slice(&bytes[..length]);
+    if rustix::io::pwrite(file, &buffer[start..], offset) == Ok(length) { length } else { 0 }
 }

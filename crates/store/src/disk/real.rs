@@ -269,10 +269,10 @@ impl DiskFile for RealFile {
 
     #[cfg(target_os = "linux")]
     fn write_directly(&self, offset: u64, bytes: &[u8]) -> Result<()> {
-        match self.direct_file.get_or_init(|| page_cache::reopen_directly(&self.file)) {
-            Some(file) if page_cache::write_directly(file, offset, bytes) => Ok(()),
-            _ => self.write_at(offset, bytes),
-        }
+        let file = self.direct_file.get_or_init(|| page_cache::reopen_directly(&self.file));
+        let length =
+            file.as_ref().map_or(0, |file| page_cache::write_directly(file, offset, bytes));
+        self.write_at(offset + length as u64, &bytes[length..])
     }
 
     #[cfg(target_os = "linux")]
@@ -297,6 +297,23 @@ impl DiskFile for RealFile {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_direct_write_of_any_length_is_read_back() {
+        // The build directory is on a disk, whereas `/tmp` may be a tmpfs.
+        let directory = tempfile::tempdir_in(std::env::current_exe().unwrap().parent().unwrap());
+        let disk = RealDisk::open(directory.as_ref().unwrap().path()).unwrap();
+        for length in [1, 4096, 4097, 100_000] {
+            let bytes = Vec::from_iter((0..length).map(|offset| (offset % 251) as u8));
+            let file = disk.create_file("test").unwrap();
+            file.write_directly(4096, &bytes).unwrap();
+            file.write_directly(0, &[7; 4096]).unwrap();
+            assert_eq!(file.get_length().unwrap(), 4096 + length as u64);
+            assert!(
+                file.read_range(0, 4096 + length).unwrap() == [&[7; 4096], &bytes[..]].concat()
+            );
+        }
+    }
 
     #[test]
     fn an_abandoned_file_stays_absent_once_its_inode_is_repaired() {

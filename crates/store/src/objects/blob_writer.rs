@@ -45,6 +45,7 @@ struct Shared {
     /// The blob's hash, if the chunks that go to the file also enter the memory cache.
     kept_blob: Option<Hash>,
     expected: Option<ChunkHashes>,
+    bypasses_page_cache: bool,
     chunks: watch::Sender<BTreeMap<u64, ChunkState>>,
     phase: Mutex<Phase>,
 }
@@ -54,7 +55,11 @@ struct Shared {
 pub struct BlobWriter(Arc<Shared>);
 
 impl BlobWriter {
-    pub(super) fn create(store: &ObjectStore, expected: Option<ChunkHashes>) -> Result<Self> {
+    pub(super) fn create(
+        store: &ObjectStore,
+        expected: Option<ChunkHashes>,
+        bypasses_page_cache: bool,
+    ) -> Result<Self> {
         let shared = &store.shared;
         // A pin shows that a step is about to read the blob.
         let awaited = expected.as_ref().filter(|hashes| {
@@ -73,6 +78,7 @@ impl BlobWriter {
             destination,
             kept_blob,
             expected,
+            bypasses_page_cache,
             chunks,
             phase,
         })))
@@ -125,7 +131,10 @@ impl BlobWriter {
 
     fn write_to_file(&self, temporary: &TemporaryFile, index: u64, bytes: Bytes) -> Result<()> {
         let (store, file) = (&self.0.store.shared, &temporary.file);
-        store.retry_if_full(bytes.len() as u64, || file.write_at(index * CHUNK_BYTES, &bytes))?;
+        store.retry_if_full(bytes.len() as u64, || match self.0.bypasses_page_cache {
+            true => file.write_directly(index * CHUNK_BYTES, &bytes),
+            false => file.write_at(index * CHUNK_BYTES, &bytes),
+        })?;
         if self.0.expected.is_none() {
             file.start_write_back(index * CHUNK_BYTES, bytes.len() as u64);
         }

@@ -266,7 +266,12 @@ impl ObjectStore {
     /// With `expected`, each chunk is verified on arrival. Without it, the size and the hash may
     /// be unknown until the end. An expected blob that is pinned stays in memory if it fits.
     pub fn create_blob_writer(&self, expected: Option<ChunkHashes>) -> Result<BlobWriter> {
-        BlobWriter::create(self, expected)
+        BlobWriter::create(self, expected, false)
+    }
+
+    /// For a blob that this node will rarely read. Filling the page cache costs more than the write.
+    pub fn create_direct_blob_writer(&self) -> Result<BlobWriter> {
+        BlobWriter::create(self, None, true)
     }
 }
 

@@ -5,6 +5,7 @@
 
 use super::Shared;
 use super::cursor::{Cursor, visit_merged};
+use super::memory::ALL_KEYS;
 use super::recovery::encode_flush_count;
 use super::run::{FlushRange, Run, RunWriter};
 use crate::{Error, Result};
@@ -60,8 +61,7 @@ impl Shared {
         let flushes = FlushRange { start, end: start + 1 };
         let entry_count = frozen.entries.entry_count() as u64;
         let mut writer = RunWriter::create(&self.disk, &self.name, flushes, entry_count)?;
-        let start_key = Hash::default();
-        let mut entries = frozen.entries.iterate_sorted(&start_key, usize::MAX);
+        let mut entries = frozen.entries.iterate_sorted(&ALL_KEYS, usize::MAX);
         entries.try_for_each(|entry| writer.append_entry(entry))?;
         let run = Arc::new(writer.finish()?);
         match self.log.rewrite_blocking(frozen.log_position, &[encode_flush_count(flushes.end)]) {
@@ -79,7 +79,7 @@ impl Shared {
     fn rewrite_log_from_memory(&self, flush_count: u64) -> Result<()> {
         // Under this lock, the log and the memory table have the same updates.
         let scan = self.scan_lock.read();
-        let entries = self.state.read().active.encode_sorted(&Hash::default(), usize::MAX);
+        let entries = self.state.read().active.encode_sorted(&ALL_KEYS, usize::MAX);
         let position = self.log.get_end_position();
         drop(scan);
         self.log.rewrite_blocking(position, &[encode_flush_count(flush_count), entries.into()])

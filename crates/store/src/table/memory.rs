@@ -3,6 +3,9 @@
 use super::entry::{Entry, compute_digest, parse_entries};
 use hashbrown::HashTable;
 use hashfold_model::Hash;
+use std::ops::RangeInclusive;
+
+pub const ALL_KEYS: RangeInclusive<Hash> = Hash([0; 32])..=Hash([u8::MAX; 32]);
 
 /// A single growing buffer would touch twice the memory, in sizes that the allocator cannot reuse.
 const MAX_CHUNK_BYTES: usize = 64 << 10;
@@ -86,15 +89,20 @@ impl MemoryTable {
         parse_entries(entries).for_each(|entry| self.insert_entry(entry));
     }
 
-    /// The entries from `start` in key order, up to the `limit`-th that has a value.
-    pub fn iterate_sorted(&self, start: &Hash, limit: usize) -> impl Iterator<Item = Entry<'_>> {
-        let start_prefix = get_key_prefix(&start.0);
+    /// The entries of `keys` in key order, up to the `limit`-th that has a value.
+    pub fn iterate_sorted(
+        &self,
+        keys: &RangeInclusive<Hash>,
+        limit: usize,
+    ) -> impl Iterator<Item = Entry<'_>> + use<'_> {
         let read_key = |slot: &Slot| slot.read_entry(&self.chunks).key;
+        let compare_key = |slot: &Slot, key: &Hash| {
+            slot.key_prefix.cmp(&get_key_prefix(&key.0)).then_with(|| read_key(slot).cmp(&key.0))
+        };
         let mut slots = Vec::with_capacity(self.slots.len());
         let mut count = limit;
         for slot in &self.slots {
-            if slot.key_prefix.cmp(&start_prefix).then_with(|| read_key(slot).cmp(&start.0)).is_ge()
-            {
+            if compare_key(slot, keys.start()).is_ge() && compare_key(slot, keys.end()).is_le() {
                 slots.push(*slot);
                 count = count.saturating_add(slot.is_tombstone.into());
             }
@@ -112,9 +120,9 @@ impl MemoryTable {
     }
 
     /// Encodes the result of [`Self::iterate_sorted`].
-    pub fn encode_sorted(&self, start: &Hash, limit: usize) -> Vec<u8> {
+    pub fn encode_sorted(&self, keys: &RangeInclusive<Hash>, limit: usize) -> Vec<u8> {
         let mut output = Vec::new();
-        self.iterate_sorted(start, limit).for_each(|entry| entry.append_to(&mut output));
+        self.iterate_sorted(keys, limit).for_each(|entry| entry.append_to(&mut output));
         output
     }
 }

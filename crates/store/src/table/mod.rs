@@ -23,10 +23,10 @@ use cursor::{Cursor, visit_merged};
 use entry::{Entry, compute_digest};
 use hashfold_model::{Hash, Map};
 use hashfold_transport::{Tasks, watch};
-use memory::MemoryTable;
+use memory::{ALL_KEYS, MemoryTable};
 use parking_lot::{Mutex, RwLock};
 use run::{BlockBuffer, Run};
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, RangeInclusive};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use tokio::sync::Notify;
@@ -197,28 +197,43 @@ impl Table {
     /// The first `limit` entries whose keys are at least `start`, in key order. Each call passes
     /// over the memory table, so large limits are more efficient.
     pub fn scan(&self, start: Hash, limit: usize) -> Result<Vec<(Hash, Bytes)>> {
+        let mut entries = Vec::new();
+        let add_entry = |key, value: &[u8]| entries.push((key, Bytes::copy_from_slice(value)));
+        self.visit_range(start..=*ALL_KEYS.end(), limit, add_entry)?;
+        Ok(entries)
+    }
+
+    /// Like [`Self::scan`] for the entries of `keys`, without a copy of each value.
+    pub fn visit_range(
+        &self,
+        keys: RangeInclusive<Hash>,
+        limit: usize,
+        mut visit: impl FnMut(Hash, &[u8]),
+    ) -> Result<()> {
         self.shared.check_intact()?;
         let (scan, state) = (self.shared.scan_lock.read(), self.shared.state.read());
-        let mut cursors = vec![Cursor::from_entries(state.active.encode_sorted(&start, limit))];
+        let mut cursors = vec![Cursor::from_entries(state.active.encode_sorted(&keys, limit))];
         // Each active entry hides at most one frozen entry.
         let frozen_limit = limit.saturating_add(state.active.entry_count());
         let (frozen, runs) = (state.frozen.clone(), state.runs.clone());
         drop((state, scan));
-        let frozen_entries = frozen.map(|table| table.entries.encode_sorted(&start, frozen_limit));
+        let frozen_entries = frozen.map(|table| table.entries.encode_sorted(&keys, frozen_limit));
         cursors.extend(frozen_entries.map(Cursor::from_entries));
         let handle_damage = |run: &Run, block, error| self.shared.handle_damage(run, block, error);
         for run in &runs {
-            cursors.push(Cursor::from_run(run, &start, &handle_damage)?);
+            cursors.push(Cursor::from_run(run, keys.start(), &handle_damage)?);
         }
-        let mut entries = Vec::new();
+        let mut count = 0;
         visit_merged(cursors, &handle_damage, |Entry { key, value }| {
-            if entries.len() == limit {
+            if count == limit || *key > keys.end().0 {
                 return Ok(ControlFlow::Break(()));
             }
-            entries.extend(value.map(|value| (Hash(*key), Bytes::copy_from_slice(value))));
+            if let Some(value) = value {
+                visit(Hash(*key), value);
+                count += 1;
+            }
             Ok(ControlFlow::Continue(()))
-        })?;
-        Ok(entries)
+        })
     }
 
     /// Whether `open` found none of the table's files.

@@ -1,6 +1,6 @@
 //! Pings the peers that owe a response, and fails the calls to those that are lost.
 
-use super::{Core, State, create_silence_error};
+use super::{Core, PendingCall, State, create_silence_error};
 use crate::CallError;
 use crate::liveness::{TICK_INTERVAL, Timeouts};
 use crate::packet::CallId;
@@ -42,6 +42,20 @@ impl Core {
         self.fail_calls(node, error);
         self.repeat_relayed_calls(|_, request| request.relay == node);
         self.report_route_failure(node);
+    }
+
+    /// Reroutes the calls that `node` relays, and fails those to it. Urgent calls remain, since they
+    /// show whether it is alive.
+    pub(super) fn abandon_down_node(&self, node: NodeIndex) {
+        self.repeat_relayed_calls(|_, request| request.relay == node);
+        let is_abandoned = |_: &CallId, call: &mut PendingCall| {
+            call.get_required_peer() == node && !call.is_urgent
+        };
+        let calls = Vec::from_iter(self.state.lock().calls.extract_if(.., is_abandoned));
+        for (_, call) in calls {
+            let error = CallError::Unreachable { node, reason: "it was marked down".into() };
+            let _ = call.completion.send(Err(error));
+        }
     }
 
     pub(super) fn fail_calls(&self, node: NodeIndex, error: &CallError) {

@@ -5,8 +5,8 @@
 //! the handshakes would slow it further.
 
 use super::{Core, State};
-use crate::Lane;
 use crate::packet::{Header, Message, Packet};
+use crate::{Lane, coalesce_sends};
 use bytes::Bytes;
 use hashfold_model::{NodeIndex, NodeList};
 use std::{sync::Arc, time::Duration};
@@ -107,14 +107,23 @@ impl Core {
             self.tasks.spawn(async move {
                 sleep_until(window_end).await;
                 let packets = core.state.lock().deferred_packets.remove(&target);
-                core.forward_packets(target, packets.unwrap_or_default());
+                let forward = async { core.forward_packets(target, packets.unwrap_or_default()) };
+                coalesce_sends(forward).await;
             });
         }
         burst.packet_count >= BURST_PACKET_COUNT
     }
 
     fn forward_packets(&self, target: NodeIndex, packets: impl IntoIterator<Item = Packet>) {
-        let send_packet = |packet| self.send_packet(target, Lane::Small, packet);
+        let send_packet = |packet: Packet| {
+            let is_reply =
+                matches!(packet.header, Header::Forwarded { message: Message::Reply { .. }, .. });
+            let channel = is_reply.then(|| self.state.lock().return_channels.get(&target).cloned());
+            match channel.flatten().map(|channel| self.send_on_channel(&*channel, packet.clone())) {
+                Some(Ok(())) => Ok(()),
+                _ => self.send_packet(target, Lane::Small, packet),
+            }
+        };
         if packets.into_iter().try_for_each(send_packet).is_err() {
             self.report_route_failure(target);
         }

@@ -8,6 +8,7 @@ use super::framing::{Decoder, Encoder, Segments};
 use super::handshake::Stream;
 use super::stalls::{RetainedPackets, StallMonitor};
 use crate::cluster_id::ClusterId;
+use crate::coalescing::wake_after_poll;
 use crate::core::Core;
 use crate::packet::{Channel, Header, Message, Packet};
 use crate::{CallError, Lane};
@@ -70,6 +71,7 @@ impl Channel for Connection {
         {
             encoder.push_packet(self.lane, Header::ClusterId(cluster_id).into());
         }
+        let is_relayed = matches!(packet.header, Header::Forward { .. } | Header::Forwarded { .. });
         let is_monitored = self.lane != Lane::Urgent;
         let retained = (is_monitored && packet.can_detour()).then(|| packet.clone());
         encoder.push_packet(self.lane, packet);
@@ -82,7 +84,11 @@ impl Channel for Connection {
             monitor.watch_connection(connection);
         }
         self.is_recently_used.store(true, Ordering::Relaxed);
-        self.writer.wake();
+        match self.writer.take() {
+            Some(waker) if is_relayed => wake_after_poll(waker),
+            Some(waker) => waker.wake(),
+            None => {}
+        }
         Ok(())
     }
 

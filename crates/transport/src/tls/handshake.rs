@@ -5,6 +5,7 @@
 //! 2. TLS 1.3, with certificates on both sides.
 //! 3. Each side sends a length-prefixed message: the protocol version, a `Hello` and its cluster ID.
 
+use super::buffered_socket::BufferedSocket;
 use super::credentials::get_peer_name;
 use crate::cluster_id::ClusterId;
 use crate::{FencingToken, Lane};
@@ -14,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use socket2::{SockRef, TcpKeepalive};
 use std::io;
 use std::time::Duration;
-use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
@@ -24,7 +25,7 @@ const MAGIC: &[u8; 8] = b"hashfold";
 const LANES: [Lane; 3] = [Lane::Urgent, Lane::Small, Lane::Bulk];
 const TLS_BUFFER_BYTES: usize = 256 << 10;
 
-pub(crate) type Stream = tokio_rustls::TlsStream<BufReader<TcpStream>>;
+pub(crate) type Stream = tokio_rustls::TlsStream<BufferedSocket>;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Hello {
@@ -62,7 +63,7 @@ fn explain_tls_error(error: io::Error) -> io::Error {
     }
 }
 
-fn prepare_socket(socket: TcpStream, lane: Lane) -> io::Result<BufReader<TcpStream>> {
+fn prepare_socket(socket: TcpStream) -> io::Result<BufferedSocket> {
     socket.set_nodelay(true)?;
     let options = SockRef::from(&socket);
     // Frees the connections of a machine that vanished.
@@ -70,9 +71,7 @@ fn prepare_socket(socket: TcpStream, lane: Lane) -> io::Result<BufReader<TcpStre
     // Keeps unsent bytes in the encoder, where small packets can overtake them. It is only a hint.
     #[cfg(target_os = "linux")]
     let _ = options.set_tcp_notsent_lowat(TLS_BUFFER_BYTES as u32);
-    // rustls reads at most one record a system call. A read larger than the buffer bypasses it.
-    let buffer_bytes = if lane == Lane::Bulk { 64 << 10 } else { 1 };
-    Ok(BufReader::with_capacity(buffer_bytes, socket))
+    Ok(BufferedSocket::new(socket))
 }
 
 /// Reads the client's plain-text prefix.
@@ -90,7 +89,7 @@ impl Handshaker {
         lane: Lane,
         expected_index: NodeIndex,
     ) -> io::Result<(Stream, Hello)> {
-        let mut socket = prepare_socket(socket, lane)?;
+        let mut socket = prepare_socket(socket)?;
         socket.write_all(&[&MAGIC[..], &[lane as u8]].concat()).await?;
         let stream = self.connector.connect(get_peer_name(), socket).await;
         let mut stream = Stream::from(stream.map_err(explain_tls_error)?);
@@ -102,8 +101,8 @@ impl Handshaker {
         Ok((stream, hello))
     }
 
-    pub async fn accept(&self, socket: TcpStream, lane: Lane) -> io::Result<(Stream, Hello)> {
-        let stream = self.acceptor.accept(prepare_socket(socket, lane)?).await;
+    pub async fn accept(&self, socket: TcpStream) -> io::Result<(Stream, Hello)> {
+        let stream = self.acceptor.accept(prepare_socket(socket)?).await;
         let mut stream = Stream::from(stream?);
         let hello = self.exchange_hello(&mut stream).await?;
         Ok((stream, hello))

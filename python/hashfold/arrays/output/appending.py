@@ -6,7 +6,7 @@ from typing import Any
 import xarray as xr
 from xarray import conventions
 
-from hashfold.arrays.combining import is_numbering
+from hashfold.arrays.input.combining import is_numbering
 from hashfold.arrays.output.encodings import get_calendar
 from hashfold.errors import InvalidInputError
 

@@ -7,14 +7,14 @@ import numpy as np
 import xarray as xr
 
 from hashfold.arrays.array import LazyArray
+from hashfold.arrays.compat.xarray_hooks import is_lazy, list_variables
 from hashfold.arrays.manager import describe_object
-from hashfold.arrays.planner import Plan
-from hashfold.arrays.results import (
+from hashfold.arrays.planning.planner import Plan
+from hashfold.arrays.planning.results import (
     COMPUTATION_ATTRIBUTE,
     find_computation,
     find_variable_computation,
 )
-from hashfold.arrays.xarray_hooks import is_lazy, list_variables
 from hashfold.client import get_default_client
 
 

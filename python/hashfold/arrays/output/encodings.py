@@ -9,7 +9,7 @@ import pandas as pd
 import xarray as xr
 from numpy.typing import NDArray
 
-from hashfold.arrays.conventions import MARKER_ATTRIBUTES, PACKING_ATTRIBUTES
+from hashfold.arrays.input.conventions import MARKER_ATTRIBUTES, PACKING_ATTRIBUTES
 
 PACKING_KEYS = (*PACKING_ATTRIBUTES, "_Unsigned")
 # With `units` and `calendar`, these determine which values an encoding can represent.

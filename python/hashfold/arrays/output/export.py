@@ -13,11 +13,11 @@ from typing import Any
 import numpy as np
 import zarr
 from zarr.abc.store import Store
-from zarr.core.sync import collect_aiterator, sync
 from zarr.storage import FsspecStore, MemoryStore
 
 from hashfold import _native
-from hashfold.arrays.file_systems import wait_for_interrupted_writes
+from hashfold.arrays.compat.zarr_event_loop import collect_aiterator, sync
+from hashfold.arrays.input.file_systems import wait_for_interrupted_writes
 from hashfold.arrays.output.remote_writer import LazyChunks, RemoteStore, connect_nodes
 from hashfold.arrays.output.staged_store import (
     apply_to_keys,

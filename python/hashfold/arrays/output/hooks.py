@@ -19,6 +19,8 @@ from xarray.backends import writers
 from xarray.backends.common import ArrayWriter, _normalize_path
 from xarray.core.utils import is_remote_uri
 
+from hashfold.arrays.compat.xarray_hooks import Original, install_hook, is_lazy
+from hashfold.arrays.expressions.storage import set_variable
 from hashfold.arrays.output import remote_targets, zarr_hooks, zarr_output  # noqa: F401 (a hook)
 from hashfold.arrays.output.computing import (
     compute_into_memory,
@@ -31,8 +33,6 @@ from hashfold.arrays.output.deferred_writes import wait_for_submitted_writes
 from hashfold.arrays.output.local_zarr import write_staged_store
 from hashfold.arrays.output.staged_files import defer_file, finish_deferred_write, stage_files
 from hashfold.arrays.output.value_hooks import is_staged
-from hashfold.arrays.storage import set_variable
-from hashfold.arrays.xarray_hooks import Original, install_hook, is_lazy
 
 WRITABLE_TYPES = (xr.Dataset, xr.DataArray, xr.DataTree)
 

@@ -11,12 +11,13 @@ from typing import Any
 
 import fsspec
 import xarray as xr
-from zarr.core.sync import sync
 
 from hashfold import _native
-from hashfold.arrays import icechunk_session
-from hashfold.arrays.icechunk_session import ChunkObject, RepositoryLocation
-from hashfold.arrays.import_hooks import hook_on_import
+from hashfold.arrays.compat.import_hooks import hook_on_import
+from hashfold.arrays.compat.xarray_hooks import Original, install_hook
+from hashfold.arrays.compat.zarr_event_loop import sync
+from hashfold.arrays.input import icechunk_session
+from hashfold.arrays.input.icechunk_session import ChunkObject, RepositoryLocation
 from hashfold.arrays.output.computing import has_results
 from hashfold.arrays.output.process_locks import lock_name
 from hashfold.arrays.output.remote_writer import LazyChunks, RemoteStore, connect_nodes
@@ -27,7 +28,6 @@ from hashfold.arrays.output.staged_store import (
     rank_key,
     read_bytes,
 )
-from hashfold.arrays.xarray_hooks import Original, install_hook
 from hashfold.errors import ConcurrentWriteError, InvalidInputError
 
 # The endpoints and buckets that have passed `check_conditional_writes`.

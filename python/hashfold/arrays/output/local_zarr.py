@@ -7,9 +7,9 @@ from typing import Any
 import zarr
 from zarr.storage import StorePath
 
+from hashfold.arrays.expressions.storage import set_variable
 from hashfold.arrays.output import zarr_output
 from hashfold.arrays.output.staged_directory import StagedDirectory
-from hashfold.arrays.storage import set_variable
 from hashfold.errors import ConcurrentWriteError
 
 

@@ -11,8 +11,8 @@ import numpy as np
 import xarray as xr
 from numpy.typing import NDArray
 
-from hashfold.arrays.combining import differs_by_rounding, find_calendar, normalize_attribute
-from hashfold.arrays.conventions import PACKING_ATTRIBUTES
+from hashfold.arrays.input.combining import differs_by_rounding, find_calendar, normalize_attribute
+from hashfold.arrays.input.conventions import PACKING_ATTRIBUTES
 from hashfold.arrays.output.appending import list_coordinate_names
 from hashfold.arrays.output.encodings import apply_encoding, create_time_coder, get_calendar
 from hashfold.arrays.output.groups import StoredGroup

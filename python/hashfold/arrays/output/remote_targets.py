@@ -8,18 +8,18 @@ import fsspec
 import zarr
 from xarray.backends.zarr import _get_mappers
 from xarray.core.utils import is_remote_uri
-from zarr.core.sync import sync
 from zarr.storage import FsspecStore, ObjectStore, StorePath, WrapperStore
 from zarr.storage._common import make_store_path
 
-from hashfold.arrays import icechunk_session
-from hashfold.arrays.file_systems import has_outdated_endpoint
-from hashfold.arrays.icechunk_session import is_icechunk_store
+from hashfold.arrays.compat.zarr_event_loop import sync
+from hashfold.arrays.expressions.storage import set_variable
+from hashfold.arrays.input import icechunk_session
+from hashfold.arrays.input.file_systems import has_outdated_endpoint
+from hashfold.arrays.input.icechunk_session import is_icechunk_store
 from hashfold.arrays.output.export import ExportStore, FileSystemObjects, create_refusal
 from hashfold.arrays.output.icechunk_output import SessionStore
 from hashfold.arrays.output.remote_writer import RemoteStore, RemoteWriter
 from hashfold.arrays.output.zarr_output import current_writer
-from hashfold.arrays.storage import set_variable
 from hashfold.errors import ConcurrentWriteError, ExistingStoreError, InvalidInputError
 
 # No other machine writes to these file systems of fsspec, and stores of obstore.

@@ -17,12 +17,12 @@ import numcodecs
 import numpy as np
 from zarr.abc.store import Store
 from zarr.codecs import GzipCodec
-from zarr.core.sync import sync
 
 from hashfold import _native
-from hashfold.arrays import blocks, views
-from hashfold.arrays.expressions import Constant, Tiled
-from hashfold.arrays.file_systems import create_bucket_file_system
+from hashfold.arrays.compat.zarr_event_loop import sync
+from hashfold.arrays.expressions import blocks, views
+from hashfold.arrays.expressions.nodes import Constant, Tiled
+from hashfold.arrays.input.file_systems import create_bucket_file_system
 from hashfold.arrays.output.staged_store import StagedStore, apply_to_keys
 from hashfold.arrays.output.zarr_output import (
     Write,
@@ -33,7 +33,7 @@ from hashfold.arrays.output.zarr_output import (
     plan_client_tiles,
     set_computation,
 )
-from hashfold.arrays.planner import Plan, Tile
+from hashfold.arrays.planning.planner import Plan, Tile
 from hashfold.client import get_default_client
 from hashfold.errors import ForbiddenError, InvalidInputError
 

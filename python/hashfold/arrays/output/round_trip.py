@@ -14,8 +14,8 @@ from xarray.coding.cftime_offsets import get_date_type
 from xarray.coding.times import _is_standard_calendar
 
 from hashfold.arrays.array import LazyArray
-from hashfold.arrays.combining import MAX_TIME_ROUNDING
-from hashfold.arrays.conventions import (
+from hashfold.arrays.input.combining import MAX_TIME_ROUNDING
+from hashfold.arrays.input.conventions import (
     MARKER_ATTRIBUTES,
     PACKING_ATTRIBUTES,
     RANGE_ATTRIBUTES,

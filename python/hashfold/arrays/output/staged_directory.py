@@ -11,8 +11,8 @@ from pathlib import Path
 from typing import Any
 
 import zarr
+from zarr.abc.buffer import Buffer
 from zarr.abc.store import Store
-from zarr.core.buffer import Buffer
 from zarr.errors import NodeTypeValidationError
 from zarr.storage import LocalStore, MemoryStore
 

@@ -4,10 +4,10 @@ import contextlib
 import tempfile
 from pathlib import Path
 
+from zarr.abc.buffer import Buffer
 from zarr.abc.store import Store
-from zarr.core.buffer import Buffer
-from zarr.core.sync import collect_aiterator, sync
 
+from hashfold.arrays.compat.zarr_event_loop import collect_aiterator, sync
 from hashfold.arrays.output.process_locks import lock_name
 from hashfold.arrays.output.staged_store import (
     StagedStore,

@@ -16,17 +16,18 @@ from pathlib import Path
 from typing import Any
 
 import zarr
+from zarr.abc.buffer import Buffer
 from zarr.abc.store import Store
-from zarr.core.buffer import Buffer, default_buffer_prototype
-from zarr.core.sync import sync
+from zarr.buffer import default_buffer_prototype
 from zarr.storage import LocalStore
 
+from hashfold.arrays.compat.zarr_event_loop import sync
+from hashfold.arrays.input.zarr_store import MANIFEST_PATTERN
 from hashfold.arrays.output.staging import INTERNAL_PREFIXES
 from hashfold.arrays.output.zarr_merging import (
     has_consolidated_metadata,
     merge_documents,
 )
-from hashfold.arrays.zarr_store import MANIFEST_PATTERN
 from hashfold.errors import ConcurrentWriteError, HashfoldError
 
 # In the order of publication. A reader finds a node by the later ones.

@@ -14,13 +14,13 @@ import numpy as np
 import xarray as xr
 from xarray.backends.common import AbstractWritableDataStore, WritableCFDataStore
 
+from hashfold.arrays.compat.xarray_hooks import Original, install_hook
+from hashfold.arrays.expressions.storage import set_variable
 from hashfold.arrays.output import appending, encodings, zarr_output
 from hashfold.arrays.output.groups import StoredGroup, decode_attributes, inherit_time_attributes
 from hashfold.arrays.output.relabeling import LabelCheck, has_same_labels, has_same_units
 from hashfold.arrays.output.round_trip import RoundTrip
-from hashfold.arrays.results import COMPUTATION_ATTRIBUTE
-from hashfold.arrays.storage import set_variable
-from hashfold.arrays.xarray_hooks import Original, install_hook
+from hashfold.arrays.planning.results import COMPUTATION_ATTRIBUTE
 from hashfold.errors import InvalidInputError
 
 Variables = Mapping[Hashable, xr.Variable]

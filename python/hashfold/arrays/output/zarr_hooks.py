@@ -7,13 +7,13 @@ import xarray as xr
 from numcodecs.abc import Codec
 from xarray.backends.common import ArrayWriter
 
+from hashfold.arrays.compat.xarray_hooks import Original, install_hook, is_lazy
 from hashfold.arrays.output import zarr_output
 from hashfold.arrays.output.staged_store import format_encoding
 from hashfold.arrays.output.value_hooks import update_stored_units
-from hashfold.arrays.results import (
+from hashfold.arrays.planning.results import (
     COMPUTATION_ATTRIBUTE,
 )
-from hashfold.arrays.xarray_hooks import Original, install_hook, is_lazy
 
 
 def remove_format_2_codecs(variable: xr.Variable) -> None:

@@ -6,8 +6,10 @@ to a `ZarrWriter`, which downloads a batch of tiles at a time. No reader sees an
 """
 
 import json
+from collections import deque
 from collections.abc import Mapping
-from contextvars import ContextVar
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextvars import ContextVar, copy_context
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -15,16 +17,18 @@ import numpy as np
 from xarray.backends.zarr import _get_mappers
 from xarray.core.utils import is_remote_uri
 from zarr.abc.store import Store
-from zarr.core.buffer import default_buffer_prototype
-from zarr.core.sync import collect_aiterator, sync
+from zarr.buffer import default_buffer_prototype
 from zarr.storage import FsspecStore, LocalStore, StorePath
 from zarr.storage._common import make_store_path
 
 from hashfold import _native
-from hashfold.arrays import blocks
 from hashfold.arrays.array import LazyArray
-from hashfold.arrays.expressions import Expression, Reduction, Tiled
-from hashfold.arrays.icechunk_session import is_icechunk_store
+from hashfold.arrays.compat.zarr_event_loop import collect_aiterator, sync
+from hashfold.arrays.expressions import blocks
+from hashfold.arrays.expressions.nodes import Expression, Reduction, Tiled
+from hashfold.arrays.expressions.rechunking import set_boundaries
+from hashfold.arrays.input.icechunk_session import is_icechunk_store
+from hashfold.arrays.input.zarr_store import MANIFEST_NAME
 from hashfold.arrays.output.shared_chunks import Region
 from hashfold.arrays.output.staged_directory import StagedDirectory
 from hashfold.arrays.output.staged_memory_store import StagedMemoryStore
@@ -33,14 +37,15 @@ from hashfold.arrays.output.staged_store import (
     is_manifest,
     read_value,
 )
-from hashfold.arrays.planner import Plan, Tile, get_tile_slices
-from hashfold.arrays.rechunking import set_boundaries
-from hashfold.arrays.results import COMPUTATION_ATTRIBUTE
-from hashfold.arrays.zarr_store import MANIFEST_NAME
+from hashfold.arrays.planning.planner import Plan, Tile, get_tile_slices
+from hashfold.arrays.planning.results import COMPUTATION_ATTRIBUTE
 from hashfold.client import Client, get_default_client
 
 # Smaller results are computed into memory, and written by xarray alone.
 MIN_STREAMED_BYTES = 64 << 20
+# Tiles are compressed while later ones are downloaded.
+WRITER_THREAD_COUNT = 4
+MAX_PENDING_BYTES = 128 << 20
 
 
 class Write(NamedTuple):
@@ -132,6 +137,11 @@ def create_tiles(expression: Expression, boundaries: blocks.Boundaries) -> Tiled
     )
 
 
+def has_whole_chunks(write: Write, tiles: Tiled) -> bool:
+    cuts = cut_axes(write, write.target.shards or write.target.chunks)
+    return all(np.isin(*pair).all() for pair in zip(tiles.boundaries, cuts, strict=True))
+
+
 def plan_client_tiles(write: Write) -> Tiled:
     """Tiles of whole chunks where possible, so that no chunk is read back and written again."""
     expression, target, _ = write
@@ -139,8 +149,7 @@ def plan_client_tiles(write: Write) -> Tiled:
     is_large = np.prod(chunk_shape, dtype=float) > blocks.MAX_BLOCK_RESULTS * 4
     own = Reduction(expression, (), "copy", expression.dtype)
     own_tiles = expression if isinstance(expression, Tiled) else own
-    pairs = zip(own_tiles.boundaries, cut_axes(write, chunk_shape), strict=True)
-    if is_large or all(np.isin(*pair).all() for pair in pairs):
+    if is_large or has_whole_chunks(write, own_tiles):
         return own_tiles
     groups = blocks.group_chunks(target.shape, chunk_shape)
     return create_tiles(expression, cut_axes(write, blocks.get_block_shape(groups)))
@@ -236,9 +245,21 @@ class ZarrWriter:
     def _write_tiles(self, client: Client) -> None:
         roots = list(map(plan_client_tiles, self._writes))
         plan = Plan(roots, client)
-        for tile, values in plan.download_tiles(plan.compute_tiles(client)[0], client):
-            _, target, start = self._writes[tile.root_index]
-            target[locate_tile(roots[tile.root_index], tile, start)] = values
+        pending: deque[tuple[Future[None], int]] = deque()
+        # Tiles that share a chunk must be written one after another.
+        is_concurrent = all(map(has_whole_chunks, self._writes, roots))
+        with ThreadPoolExecutor(WRITER_THREAD_COUNT if is_concurrent else 1) as pool:
+            for tile, values in plan.download_tiles(plan.compute_tiles(client)[0], client):
+                _, target, start = self._writes[tile.root_index]
+                key = locate_tile(roots[tile.root_index], tile, start)
+                future = pool.submit(copy_context().run, target.__setitem__, key, values)
+                pending.append((future, values.nbytes))
+                while len(pending) > 2 * WRITER_THREAD_COUNT or (
+                    len(pending) > 1 and sum(size for _, size in pending) > MAX_PENDING_BYTES
+                ):
+                    pending.popleft()[0].result()
+            for future, _ in pending:
+                future.result()
 
 
 # The writer of the `to_zarr` call that is running, if that call writes results.

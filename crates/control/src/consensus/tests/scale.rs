@@ -150,6 +150,35 @@ fn nodes_with_saturated_links_stay_up_and_keep_their_leases() {
 }
 
 #[test]
+fn continuous_read_barriers_cost_few_packets_and_spare_slow_nodes() {
+    let mut network = start_loaded_cluster();
+    let slow_node = 45;
+    network.nodes[slow_node].link_delay = Duration::from_millis(100);
+    let ticket_count = 200;
+    let mut packet_counts = vec![0; network.nodes.len()];
+    for ticket in 1..=ticket_count {
+        let readers = network.nodes.iter_mut().skip(100).step_by(20);
+        readers.for_each(|node| node.consensus.request_barrier(ticket));
+        let cost = network.run_for(Duration::from_millis(20));
+        if ticket > ticket_count / 4 {
+            packet_counts.iter_mut().zip(cost.packet_counts).for_each(|(sum, count)| *sum += count);
+        }
+    }
+    let interval = network.nodes[0].consensus.timeouts.heartbeat_interval;
+    let started_at = network.now;
+    network.run_until(|network| {
+        network.nodes[100].consensus.get_barrier_progress().applied_ticket == ticket_count
+    });
+    assert!(network.now - started_at <= 2 * interval);
+    // The counts cover at most 6 s, and a round costs a follower two packets.
+    let period_count = Duration::from_secs(6).div_duration_f64(interval) as u64;
+    assert!(packet_counts[slow_node] <= 2 * period_count, "{}", packet_counts[slow_node]);
+    packet_counts.sort_unstable();
+    let median_count = packet_counts[packet_counts.len() / 2];
+    assert!(median_count <= 2 * 3 * period_count, "{median_count}");
+}
+
+#[test]
 fn founders_that_start_late_are_not_marked_down() {
     let mut network = Network::new(get_voter_count() as u32);
     network.is_loaded = true;

@@ -7,8 +7,11 @@ use crate::rpc::partitions::CollectOutcomes;
 use futures::future::{BoxFuture, FutureExt, Shared, ready};
 use futures::stream::{FuturesUnordered, StreamExt};
 use hashfold_scheduler::{Manifest, PartitionOutcomes, Progress};
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 use tokio::sync::oneshot;
+
+/// The job's report reaches its client first. On one core, the outcomes would delay it by as long.
+const COLLECTION_DELAY: Duration = Duration::from_millis(30);
 
 /// Yields `None` if an owner was lost, or the run has continued since the request.
 pub(crate) type PendingManifest = Shared<BoxFuture<'static, Option<Arc<Manifest>>>>;
@@ -52,6 +55,7 @@ impl RunDriver {
         let mut calls = FuturesUnordered::from_iter(self.request_outcomes());
         let registration = coordinator.samples.register_job(job);
         self.coordinator.tasks.spawn(async move {
+            tokio::time::sleep(COLLECTION_DELAY).await;
             let step_count = progress.graph().step_count();
             while let Some(reply) = calls.next().await {
                 let Some(outcomes) = reply else { return end_owners() };

@@ -91,7 +91,7 @@ impl Coordinator {
         self.tasks.spawn(async move {
             // The root has admitted the job, so a partition waits for no memory.
             let size_bytes = STEP_STATE_BYTES * spec.partition.global_steps.len() as u64;
-            let _memory = coordinator.try_reserve_graph((spec.context.tenant, 0), size_bytes);
+            let _memory = coordinator.count_assigned_memory(size_bytes);
             let serving = async {
                 let is_provisional = spec.start.is_provisional();
                 let driver = coordinator.create_partition_driver(spec).await;

@@ -16,8 +16,18 @@ impl RunDriver {
         if self.partitions().owners[usize::from(partition)] != owner {
             return;
         }
+        let is_successor = owner.epoch > self.epoch;
         let root = self.root_mut();
-        root.replacement_count += 1;
+        // After a large loss, successors are chosen among nodes that are not yet known to be down.
+        // The job cannot have stopped one that never received it.
+        if is_successor
+            && !root.remote_partitions[usize::from(partition) - 1].has_started()
+            && root.unstarted_successor_count < 2 * root.remote_partitions.len()
+        {
+            root.unstarted_successor_count += 1;
+        } else {
+            root.replacement_count += 1;
+        }
         let max_count =
             MIN_REPLACEMENT_COUNT + root.remote_partitions.len() / PARTITIONS_PER_REPLACEMENT;
         // The root cannot discard the answers that it has merged.

@@ -51,6 +51,10 @@ pub(super) struct RemotePartition {
 }
 
 impl RemotePartition {
+    pub fn has_started(&self) -> bool {
+        self.start.peek() == Some(&true)
+    }
+
     /// For an owner that an earlier root has started.
     pub fn from_running(description: Partition) -> Self {
         Self {
@@ -65,6 +69,8 @@ impl RemotePartition {
 pub(super) struct Root {
     layout: Arc<PartitionLayout>,
     pub replacement_count: usize,
+    /// The replacements of successors that never received their partition.
+    pub unstarted_successor_count: usize,
     pub has_merged_answers: bool,
     /// From partition 1.
     pub remote_partitions: Vec<RemotePartition>,
@@ -122,13 +128,15 @@ impl RunDriver {
         tokio::time::timeout(START_WAIT_TIMEOUT, starts).await.ok();
     }
 
-    /// Splits the run if its first plan is large enough. Call it before each `poll_assignment`.
+    /// Lets the run be divided among owners if its first plan is large enough.
+    pub fn allow_split(&mut self) {
+        self.progress.hold_first_plan(self.coordinator.options.scale().min_partitioned_step_count);
+    }
+
+    /// Splits the run, or else assigns the plan that it holds. Call it before each `poll_assignment`.
     pub(in crate::coordinator) fn split_run(&mut self, is_provisional: bool) {
-        let step_count = self.progress.count_assigned_steps();
-        if step_count == 0
-            || !std::mem::take(&mut self.may_split)
-            || step_count < self.coordinator.options.scale().min_partitioned_step_count
-        {
+        let step_count = self.progress.get_held_plan().len();
+        if step_count == 0 {
             return;
         }
         let range_count = (self.progress.count_workers() as f64).sqrt().ceil() as u8;
@@ -137,13 +145,15 @@ impl RunDriver {
         let (progress, epoch) = (&mut self.progress, self.epoch);
         let partitions = self.coordinator.run_in_place(step_count, || {
             let map = progress.create_partition_map(range_count);
+            let count = map.count_partitions();
             // A single owner would have all the work of the root.
-            let count = Some(map.count_partitions()).filter(|count| *count > 2)?;
-            (progress.count_crossings(&map) as usize <= max_crossing_count).then(|| {
-                (progress.split_run(&map, &vec![epoch; count]), progress.create_layout(map))
-            })
+            if count <= 2 || progress.count_crossings(&map) as usize > max_crossing_count {
+                progress.assign_held_plan();
+                return None;
+            }
+            Some((progress.split_run(&map, &vec![epoch; count]), progress.create_layout(map)))
         });
-        let Some((partitions, layout)) = partitions else { return };
+        let Some((partitions, layout)) = partitions else { return self.acquire_remote_pins() };
         tracing::trace!(target: "mechanism", "partitions");
         let nodes = partitions.iter().map(|partition| self.choose_owner(partition));
         let nodes = Vec::from_iter([self.coordinator.index].into_iter().chain(nodes));

@@ -155,7 +155,7 @@ async fn requests_and_takeovers_wait_for_the_memory_of_other_graphs() {
         jobs.wait_until_accepted(TENANT, job).await.unwrap();
         let other_job = JobId([9; 16]);
         for result in [
-            jobs.estimate_job(TENANT, description.clone()).await.map(drop),
+            jobs.estimate_job(TENANT, description.clone(), &Default::default()).await.map(drop),
             jobs.lookup_outputs(TENANT, description.clone()).await.map(drop),
             jobs.submit_job(TENANT, other_job, description, JobOptions::default()).await,
         ] {

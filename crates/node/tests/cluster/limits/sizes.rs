@@ -212,7 +212,8 @@ fn create_collection_tables(literal_count: u32, output_count: usize) -> GraphTab
         limits: vec![Limits::default()],
         steps: vec![Step { operation: 0, limits: 0, edge_end: literal_count }],
         edges: (0..literal_count).map(Edge::Reference).collect(),
-        labels: vec![Label { name: String::new(), step: 0, is_output: true }; output_count],
+        labels: std::iter::repeat_n(Label { name: "", step: 0, is_output: true }, output_count)
+            .collect(),
     }
 }
 
@@ -238,7 +239,7 @@ async fn graph_that_would_exhaust_its_node_is_refused_by_every_request() {
         for result in [
             jobs.submit_job(TENANT, job, description.clone(), JobOptions::default()).await,
             jobs.lookup_outputs(TENANT, description.clone()).await.map(drop),
-            jobs.estimate_job(TENANT, description.clone()).await.map(drop),
+            jobs.estimate_job(TENANT, description.clone(), &Default::default()).await.map(drop),
             cluster.get_gateway().start_prefix(TENANT, &description),
         ] {
             let Err(JobError::TooLarge(message)) = result else { panic!("{result:?}") };

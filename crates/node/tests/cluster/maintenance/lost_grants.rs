@@ -23,9 +23,9 @@ async fn start_cluster() -> Cluster {
 async fn lose_record(cluster: &mut Cluster, hash: Hash) {
     let view = cluster.get_gateway().control().subscribe_view().borrow().clone();
     replace_disks(cluster, &view.select_holders(hash.get_prefix())).await;
-    wait_until("the ledger lists the loss", async || {
-        let mut ledgers = cluster.nodes.values().map(|node| node.control().get_disk_ledger());
-        ledgers.all(|ledger| ledger.is_ok_and(|ledger| !ledger.lost_segments.is_empty()))
+    wait_until("the registry lists the loss", async || {
+        let mut registries = cluster.nodes.values().map(|node| node.control().get_loss_registry());
+        registries.all(|registry| registry.is_ok_and(|registry| !registry.lost_segments.is_empty()))
     })
     .await;
     wait_until_repaired(cluster).await;

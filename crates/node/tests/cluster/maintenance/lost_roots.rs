@@ -53,9 +53,11 @@ impl Fixture {
     async fn lose_record_and_copies(&mut self, hash: Hash) {
         let view = self.cluster.get_gateway().control().subscribe_view().borrow().clone();
         replace_disks(&mut self.cluster, &view.select_holders(hash.get_prefix())).await;
-        wait_until("the ledger lists the loss", async || {
-            let mut ledgers = self.cluster.nodes.values().map(|n| n.control().get_disk_ledger());
-            ledgers.all(|ledger| ledger.is_ok_and(|ledger| !ledger.lost_segments.is_empty()))
+        wait_until("the registry lists the loss", async || {
+            let mut registries =
+                self.cluster.nodes.values().map(|n| n.control().get_loss_registry());
+            registries
+                .all(|registry| registry.is_ok_and(|registry| !registry.lost_segments.is_empty()))
         })
         .await;
         wait_until_repaired(&self.cluster).await;
@@ -169,4 +171,62 @@ async fn a_job_is_not_indexed_without_a_description_that_its_packs_have() {
     enlarge_disks(&cluster);
     let status = delete_object(node, file).await;
     assert!(matches!(status, DeletionStatus::UsedByJob(_)), "{status:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_job_keeps_an_input_that_its_base_reached_through_a_lost_tree_or_description() {
+    for is_tree_lost in [true, false] {
+        let mut cluster = Cluster::start(7).await;
+        let objects = create_directory(&[Object::from_blob(vec![7; 5000])]);
+        let [file, tree] = [0, 1].map(|index| objects[index].handle().hash);
+        let module = send_inputs(&mut cluster, &objects).await.remove(0);
+        let mut jobs = Vec::new();
+        // Each job is the base of the next, and has its own description.
+        for (index, input) in [file, tree, file].into_iter().enumerate() {
+            let mut lines = create_lines(&module, input);
+            lines[2]["text"] = json!(index.to_string().repeat(10_000));
+            jobs.push(cluster.run_lines(&lines).await.status.job);
+            wait_until_indexed(&cluster).await;
+        }
+        let node = cluster.get_gateway();
+        let base = node.control().get_job(jobs[1]).unwrap().unwrap();
+        let description = base.spec.description.find_stored_hash().unwrap();
+        remove_copies(&cluster, if is_tree_lost { tree } else { description });
+        node.retention.release_job(TENANT, jobs[0]).await.unwrap();
+        assert!(is_readable(node, file).await, "is_tree_lost: {is_tree_lost}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn jobs_keep_their_inputs_after_a_rerun_has_replaced_a_description_lost_before_indexing() {
+    for (is_description_lost, releases_rerun) in [(false, false), (true, false), (true, true)] {
+        let mut cluster = Cluster::start(7).await;
+        let object = Object::from_blob(vec![7; 5000]);
+        let file = object.handle().hash;
+        let module = send_inputs(&mut cluster, &[object]).await.remove(0);
+        let mut lines = Vec::from(create_lines(&module, file));
+        let first_job = cluster.run_lines(&lines).await.status.job;
+        wait_until_indexed(&cluster).await;
+
+        // Most objects of the rerun get this job's pin, so this job becomes its base. It shares
+        // no result with the first job.
+        lines[2]["text"] = json!("b".repeat(10_000));
+        let create_echo = |index| create_step(index, "toolbox", &format!("echo {index}"), &[]);
+        lines.extend(["1", "2", "3", "4", "5", "6"].map(create_echo));
+        let base = cluster.run_lines(&lines).await.status.job;
+        let node = cluster.get_gateway().clone();
+        assert!(!node.control().get_retention_status(TENANT).list_unindexed_roots().is_empty());
+        let description = node.control().get_job(base).unwrap().unwrap().spec.description;
+        if is_description_lost {
+            remove_copies(&cluster, description.find_stored_hash().unwrap());
+        }
+        wait_until_indexed(&cluster).await;
+        let rerun = cluster.run_lines(&lines).await.status.job;
+        wait_until_indexed(&cluster).await;
+
+        for job in releases_rerun.then_some(rerun).into_iter().chain([first_job]) {
+            node.retention.release_job(TENANT, job).await.unwrap();
+        }
+        assert!(is_readable(&node, file).await, "{:?}", (is_description_lost, releases_rerun));
+    }
 }

@@ -1,8 +1,8 @@
 //! A release removes the wrong outputs that workers stored for a run that never learned of them.
 
-use crate::doubts::{add_suspect, disable_checks};
 use crate::faulty_engine::{set_corruption, start_faulty_cluster};
 use crate::harness::{TENANT, create_step, parse_graph};
+use crate::invalidation::{add_suspect, disable_checks};
 use crate::restoration::count_readable_objects;
 use hashfold_control::Attachment;
 use hashfold_model::Object;

@@ -2,7 +2,7 @@
 
 use super::{Dependencies, StepError, StepEvent};
 use crate::{AbortReason, StepAbort};
-use hashfold_model::{Hash, StepIndex};
+use hashfold_model::StepIndex;
 
 impl Dependencies {
     pub fn abort_step(&mut self, step: StepIndex, abort: impl Into<StepAbort>) {
@@ -54,18 +54,6 @@ impl Dependencies {
             if !is_unaffected {
                 self.block_step(step, cause);
                 stack.extend_from_slice(topology.get_consumers(step));
-            }
-        }
-    }
-
-    /// Fails every step for which `is_faulted` holds for one of its two keys.
-    pub fn apply_faults(&mut self, is_faulted: impl Fn(&Hash) -> bool) {
-        for step in self.topology.clone().order() {
-            if (is_faulted(&self.hashes[*step as usize])
-                || self.compute_resolved_key(*step).is_some_and(|key| is_faulted(&key)))
-                && !self.steps[*step].is_import()
-            {
-                self.fail_step(*step, StepError::DeterminismFault);
             }
         }
     }

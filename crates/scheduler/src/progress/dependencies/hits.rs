@@ -52,6 +52,10 @@ impl RecordSummary {
     pub fn is_hit(&self) -> bool {
         self.hit.is_some()
     }
+
+    pub fn find_outcome(&self) -> Option<Outcome> {
+        self.hit.map(|evidence| evidence.outcome)
+    }
 }
 
 impl Dependencies {
@@ -68,7 +72,9 @@ impl Dependencies {
         };
         state.is_paid()
             || self.context.is_check
-            || self.topology.is_demanded(step) && state.unsettled_input_count == 0 && has_cost()
+            || self.topology.is_demanded(step)
+                && self.steps.count_unsettled_inputs(step) == 0
+                && has_cost()
     }
 
     /// Returns whether the record is a hit.

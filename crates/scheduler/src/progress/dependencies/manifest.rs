@@ -2,7 +2,7 @@
 
 use super::{Availability, Dependencies, Durability, Precedent, RecordState};
 use crate::Topology;
-use hashfold_model::{Handle, Location, NodeIndex, Outcome, StepIndex, StepOrigins};
+use hashfold_model::{Handle, Location, NodeIndex, Operation, Outcome, StepIndex, StepOrigins};
 use std::sync::Arc;
 
 /// The values that a job has settled and paid for. It has the demands of each of its steps too, so a
@@ -27,6 +27,13 @@ struct Entry {
 pub struct Inheritance {
     pub manifest: Arc<Manifest>,
     pub origins: StepOrigins,
+}
+
+/// Lets a job's settlement take time in proportion to its changes.
+pub(crate) struct InheritedSteps {
+    /// Of the demanded steps.
+    application_count: u64,
+    other_steps: Vec<StepIndex>,
 }
 
 impl Inheritance {
@@ -76,6 +83,7 @@ impl Dependencies {
 
     /// The steps are paid for, so they cause no events.
     pub fn apply_inheritance(&mut self, inheritance: &Inheritance) {
+        let (mut is_inherited, mut application_count) = (vec![false; self.steps.len()], 0);
         for step in 0..self.steps.len() as StepIndex {
             let state = &mut self.steps[step];
             let Some(entry) = inheritance.find_entry(step) else {
@@ -95,7 +103,23 @@ impl Dependencies {
             state.precedent = Precedent::Paid;
             self.steps.settle_outcome(step);
             self.outputs.queue_persistence(step, &self.steps);
+            is_inherited[step as usize] = true;
+            let is_application = matches!(self.graph.get_operation(step), Operation::Apply(_));
+            application_count += u64::from(is_application && self.topology.is_demanded(step));
         }
+        let order = self.topology.order().iter().filter(|step| !is_inherited[**step as usize]);
+        self.inherited =
+            Some(InheritedSteps { application_count, other_steps: order.copied().collect() });
+    }
+
+    /// The demanded steps in serial order, without the inherited ones. Those are settled and paid for,
+    /// and so are their demands.
+    pub fn list_uninherited_steps(&self) -> &[StepIndex] {
+        self.inherited.as_ref().map_or(self.topology.order(), |inherited| &inherited.other_steps)
+    }
+
+    pub fn count_inherited_applications(&self) -> u64 {
+        self.inherited.as_ref().map_or(0, |inherited| inherited.application_count)
     }
 
     /// Spares the confirmation of the outputs that the earlier job made durable. No node may have

@@ -8,6 +8,7 @@
 mod attributes;
 mod demands;
 mod errors;
+mod faults;
 mod hits;
 mod imports;
 mod limits;
@@ -18,6 +19,7 @@ mod records;
 mod steps;
 
 pub(super) use attributes::*;
+pub use faults::FaultVisibility;
 pub use hits::RecordSummary;
 pub use manifest::{Inheritance, Manifest};
 pub(super) use outcomes::ReportEffect;
@@ -25,7 +27,8 @@ pub use records::ComputationRecord;
 pub(super) use steps::StepTable;
 
 use crate::{RunContext, StepAbort, Topology};
-use hashfold_model::{Failure, Graph, Hash, Location, NodeIndex, Outcome, StepIndex};
+use faults::DeferredFault;
+use hashfold_model::{Failure, Graph, Hash, Location, Map, NodeIndex, Outcome, StepIndex};
 use outputs::Outputs;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
@@ -78,8 +81,11 @@ pub(super) struct Dependencies {
     pub has_shared_budget: bool,
     /// See [`Self::await_logged_inputs`].
     pub logged_inputs: Vec<StepIndex>,
+    /// Cleared when the run is split, or expects the report of a settled step.
+    pub inherited: Option<manifest::InheritedSteps>,
     /// This many demanded steps, from the first, are known to have an outcome or an error.
     closed_demand_count: usize,
+    deferred_faults: Map<StepIndex, DeferredFault>,
     new_records: Vec<ComputationRecord>,
     events: VecDeque<StepEvent>,
     buffer: Vec<u8>,
@@ -95,7 +101,7 @@ impl Dependencies {
         local_node: NodeIndex,
     ) -> Self {
         Self {
-            steps: StepTable::new(&graph, &outputs),
+            steps: StepTable::new(graph.clone(), &outputs),
             outputs: Outputs::new(outputs),
             graph,
             hashes,
@@ -104,7 +110,9 @@ impl Dependencies {
             local_node,
             has_shared_budget: false,
             logged_inputs: Vec::new(),
+            inherited: None,
             closed_demand_count: 0,
+            deferred_faults: Map::default(),
             new_records: Vec::new(),
             events: VecDeque::new(),
             buffer: Vec::new(),

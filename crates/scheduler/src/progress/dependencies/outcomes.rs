@@ -1,6 +1,7 @@
 //! Settles outcomes whose demands have settled on the values that they used.
 
-use super::{Dependencies, Durability, Provenance, StepError, StepEvent};
+use super::{DeferredFault, Dependencies, Durability, Provenance, StepError, StepEvent};
+use crate::OutputDurability;
 use crate::{FinishedStep, ValueId};
 use hashfold_model::{Argument, Edge, Evidence, Hash, StepIndex, rules};
 use smallvec::{SmallVec, smallvec};
@@ -56,6 +57,9 @@ impl Dependencies {
             if !self.steps.settle_outcome(step) {
                 continue;
             }
+            if self.deferred_faults.contains_key(&step) {
+                self.apply_deferred_fault(step);
+            }
             self.events.push_back(StepEvent::Settled(step));
             if is_new {
                 self.steps[step].record.add_origin();
@@ -75,9 +79,13 @@ impl Dependencies {
                 let consumer = self.topology.get_consumers(step)[index];
                 let state = &mut self.steps[consumer];
                 state.unsettled_input_count -= 1;
-                let is_waiting = state.is_reported();
-                if state.unsettled_input_count == 0 && is_waiting && self.confirm_key(consumer) {
+                if state.unsettled_input_count > 0 {
+                    continue;
+                }
+                if state.is_reported() && self.confirm_key(consumer) {
                     stack.push((consumer, true));
+                } else if self.deferred_faults.get(&consumer) == Some(&DeferredFault::Reported) {
+                    self.apply_deferred_fault(consumer);
                 }
             }
         }
@@ -110,8 +118,14 @@ impl Dependencies {
             Some(_) => ReportEffect::Recomputation,
             None => {
                 (state.key_prefix, state.executor) = (key_prefix, Some(executor));
-                state.durability =
-                    if finished.is_durable { Durability::Durable } else { Durability::Cached };
+                state.durability = match (finished.durability, self.context.write_condition) {
+                    (OutputDurability::Durable, _) => Durability::Durable,
+                    (OutputDurability::Conditional, Some(condition)) => {
+                        self.outputs.write_condition = Some(condition);
+                        Durability::Durable
+                    }
+                    _ => Durability::Cached,
+                };
                 state.provenance =
                     if finished.was_executed { Provenance::Executed } else { Provenance::Memoized };
                 let evidence = Evidence { outcome, node: finished.hit_witness.unwrap_or(executor) };

@@ -10,11 +10,19 @@ pub(crate) struct Outputs {
     unpersisted: Vec<StepIndex>,
     /// No output may become durable yet.
     is_deferred: bool,
+    /// Set while an output is durable only if this holds.
+    pub write_condition: Option<hashfold_model::WriteCondition>,
 }
 
 impl Outputs {
     pub fn new(steps: Vec<StepIndex>) -> Self {
-        Self { steps, complete_count: 0, unpersisted: Vec::new(), is_deferred: false }
+        Self {
+            steps,
+            complete_count: 0,
+            unpersisted: Vec::new(),
+            is_deferred: false,
+            write_condition: None,
+        }
     }
 
     pub fn steps(&self) -> &[StepIndex] {
@@ -68,7 +76,7 @@ impl Outputs {
 
     /// Queues every durable output again. Returns whether one of them is lost.
     pub fn requeue_persisted(&mut self, table: &mut StepTable) -> bool {
-        self.complete_count = 0;
+        (self.complete_count, self.write_condition) = (0, None);
         let mut has_lost_output = false;
         for step in &self.steps {
             if !table[*step].is_import()

@@ -109,8 +109,9 @@ impl Dependencies {
 
     /// Queues records that let the tenant find the steps that this run did not execute.
     pub fn queue_remaining_origins(&mut self) {
-        for (state, hash) in self.steps.iter_mut().zip(self.hashes.iter()) {
-            if !state.record.has_origin() && !state.is_import() {
+        for (step, hash) in (0..).zip(self.hashes.iter()) {
+            if !self.steps[step].record.has_origin() && !self.steps[step].is_import() {
+                let state = &mut self.steps[step];
                 state.record.add_origin();
                 let (key, is_settled) = (*hash, state.is_settled());
                 self.new_records.push(ComputationRecord { key, is_settled, ..Default::default() });

@@ -7,6 +7,7 @@ use hashfold_model::{
 };
 use std::collections::BTreeMap;
 use std::ops::{Index, IndexMut};
+use std::sync::Arc;
 
 /// An outcome, with the holders of a value. They are empty if they are unknown.
 #[derive(Clone, Debug)]
@@ -26,7 +27,7 @@ enum Phase {
     Settled(Answer),
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub(crate) struct StepState {
     phase: Phase,
     pub availability: Availability,
@@ -37,8 +38,8 @@ pub(crate) struct StepState {
     pub rank: u32,
     /// The step whose entry in `StepTable::errors` prevents this one from having an outcome.
     pub cause: Option<StepIndex>,
-    /// The demands that have not settled on a value.
-    pub unsettled_input_count: u32,
+    /// Without mutable access, use [`StepTable::count_unsettled_inputs`].
+    pub(super) unsettled_input_count: u32,
     pub role: Role,
     pub provenance: Provenance,
     pub precedent: Precedent,
@@ -47,6 +48,24 @@ pub(crate) struct StepState {
 }
 
 impl StepState {
+    const fn new(role: Role) -> Self {
+        Self {
+            phase: Phase::Pending,
+            availability: Availability::Assumed,
+            key_prefix: 0,
+            executor: None,
+            witness: None,
+            rank: 0,
+            cause: None,
+            unsettled_input_count: 0,
+            role,
+            provenance: Provenance::Memoized,
+            precedent: Precedent::None,
+            record: RecordState::WithoutOrigin,
+            durability: Durability::Cached,
+        }
+    }
+
     pub fn is_output(&self) -> bool {
         self.role == Role::Output
     }
@@ -156,11 +175,20 @@ impl StepState {
 
 const CHUNK_LENGTH: usize = 1 << 15;
 
+/// The states of the steps that have none of their own. Their counts of inputs are not meaningful.
+static SHARED_STATES: [StepState; 2] =
+    [StepState::new(Role::Intermediate), StepState::new(Role::Import)];
+const IMPORT_SLOT: u32 = 1;
+
+/// A step gets its state when it first changes, so the root of a partitioned run has 4 bytes for most.
 pub(crate) struct StepTable {
+    graph: Arc<Graph>,
+    /// For each step, an index into `SHARED_STATES` followed by `chunks`.
+    slots: Vec<u32>,
     /// Of `CHUNK_LENGTH` states. The allocator would take one huge block from the kernel, whose new
     /// pages cost more than filling those of an earlier job.
     chunks: Vec<Vec<StepState>>,
-    step_count: usize,
+    state_count: usize,
     settled_count: u64,
     pub errors: BTreeMap<StepIndex, StepError>,
     diagnostics: Map<StepIndex, String>,
@@ -169,21 +197,12 @@ pub(crate) struct StepTable {
 }
 
 impl StepTable {
-    pub fn new(graph: &Graph, outputs: &[StepIndex]) -> Self {
-        let create_state = |step| StepState {
-            unsettled_input_count: graph.iterate_demands(step).count() as u32,
-            ..StepState::default()
-        };
-        let step_count = graph.step_count();
-        let create_chunk = |start: usize| {
-            (start as StepIndex..step_count.min(start + CHUNK_LENGTH) as StepIndex)
-                .map(create_state)
-                .collect()
-        };
-        let chunks = (0..step_count).step_by(CHUNK_LENGTH).map(create_chunk).collect();
+    pub fn new(graph: Arc<Graph>, outputs: &[StepIndex]) -> Self {
         let mut table = Self {
-            chunks,
-            step_count,
+            slots: vec![0; graph.step_count()],
+            graph,
+            chunks: Vec::new(),
+            state_count: 0,
             settled_count: 0,
             errors: BTreeMap::new(),
             diagnostics: Map::default(),
@@ -194,15 +213,46 @@ impl StepTable {
     }
 
     pub fn len(&self) -> usize {
-        self.step_count
+        self.slots.len()
     }
 
     pub fn get(&self, step: StepIndex) -> Option<&StepState> {
-        self.chunks.get(step as usize / CHUNK_LENGTH)?.get(step as usize % CHUNK_LENGTH)
+        ((step as usize) < self.len()).then(|| &self[step])
     }
 
-    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut StepState> {
-        self.chunks.iter_mut().flatten()
+    #[inline]
+    fn find_position(&self, step: StepIndex) -> Option<usize> {
+        (self.slots[step as usize] as usize).checked_sub(SHARED_STATES.len())
+    }
+
+    /// Returns the position of the new state.
+    fn create_state(&mut self, step: StepIndex) -> usize {
+        let position = self.state_count;
+        if position.is_multiple_of(CHUNK_LENGTH) {
+            self.chunks.push(Vec::with_capacity(CHUNK_LENGTH.min(self.len() - position)));
+        }
+        let unsettled_input_count = self.graph.iterate_demands(step).count() as u32;
+        let state = StepState { unsettled_input_count, ..StepState::new(self[step].role) };
+        self.chunks[position / CHUNK_LENGTH].push(state);
+        self.state_count += 1;
+        self.slots[step as usize] = (position + SHARED_STATES.len()) as u32;
+        position
+    }
+
+    #[inline]
+    pub fn mark_import(&mut self, step: StepIndex) {
+        match self.find_position(step) {
+            Some(_) => self[step].role = Role::Import,
+            None => self.slots[step as usize] = IMPORT_SLOT,
+        }
+    }
+
+    /// The demands of `step` that have not settled on a value.
+    pub fn count_unsettled_inputs(&self, step: StepIndex) -> u32 {
+        match self.find_position(step) {
+            Some(_) => self[step].unsettled_input_count,
+            None => self.graph.iterate_demands(step).count() as u32,
+        }
     }
 
     pub fn get_diagnostic(&self, step: StepIndex) -> &str {
@@ -244,7 +294,7 @@ impl StepTable {
         for step in demanded_steps.iter().filter(|step| !self[**step].is_import()) {
             let (state, demands) = (&self[*step], graph.iterate_demands(*step));
             let expected_count = demands.filter(is_unsettled).count();
-            assert_eq!(state.unsettled_input_count as usize, expected_count, "step {step}");
+            assert_eq!(self.count_unsettled_inputs(*step) as usize, expected_count, "step {step}");
             let has_value = state.find_value().is_some();
             assert!(has_value || state.availability == Availability::Assumed, "step {step}");
             assert!(
@@ -260,14 +310,18 @@ impl Index<StepIndex> for StepTable {
 
     #[inline]
     fn index(&self, step: StepIndex) -> &StepState {
-        &self.chunks[step as usize / CHUNK_LENGTH][step as usize % CHUNK_LENGTH]
+        match self.find_position(step) {
+            Some(position) => &self.chunks[position / CHUNK_LENGTH][position % CHUNK_LENGTH],
+            None => &SHARED_STATES[self.slots[step as usize] as usize],
+        }
     }
 }
 
 impl IndexMut<StepIndex> for StepTable {
     #[inline]
     fn index_mut(&mut self, step: StepIndex) -> &mut StepState {
-        &mut self.chunks[step as usize / CHUNK_LENGTH][step as usize % CHUNK_LENGTH]
+        let position = self.find_position(step).unwrap_or_else(|| self.create_state(step));
+        &mut self.chunks[position / CHUNK_LENGTH][position % CHUNK_LENGTH]
     }
 }
 

@@ -1,6 +1,6 @@
 //! Takes the reports of objects that workers could not fetch.
 //!
-//! A miss only makes values doubtful. The next plan's survey decides what is recomputed.
+//! A miss only makes values doubtful. The next plan's probe decides what is recomputed.
 
 use super::Placement;
 use crate::progress::dependencies::{Availability, Dependencies, Durability};
@@ -118,7 +118,7 @@ impl Placement {
     }
 
     /// A tree can name its inputs, and a selection an entry, without reading them. So no worker reports
-    /// one that was durable or borrowed, and that a removal has taken since.
+    /// one that was durable or pinned, and that a removal has taken since.
     fn doubt_referenced_values(&mut self, dependencies: &mut Dependencies, step: StepIndex) {
         let (mut trees, mut visited) = (vec![step], Set::default());
         while let Some(tree) = trees.pop() {
@@ -153,7 +153,7 @@ impl Placement {
         if dependencies.steps.get(step).is_some_and(|state| state.find_available_value().is_some())
         {
             dependencies.steps[step].availability = availability;
-            self.survey.discard_answer(step);
+            self.probe.discard_answer(step);
         }
         self.needs_replanning = true;
     }

@@ -9,10 +9,10 @@ mod replanning;
 mod retries;
 mod shipping;
 mod slow_workers;
-mod survey;
 mod takeover;
+mod value_probe;
 
-pub use survey::{Lender, ValueRequests};
+pub use value_probe::{PinHolder, ValueRequests};
 
 use crate::dispatch::Dispatcher;
 use crate::progress::dependencies::{Dependencies, ReportEffect};
@@ -24,16 +24,24 @@ use objects::StoredObjects;
 use partition::PartitionPlacement;
 use std::collections::BTreeMap;
 use std::time::Duration;
-use survey::Survey;
+use value_probe::ValueProbe;
+
+/// A run asks about the holder of each value, and each answer takes locks.
+fn memoize_verdicts(is_reachable: impl Fn(NodeIndex) -> bool) -> impl FnMut(NodeIndex) -> bool {
+    let mut verdicts = hashfold_model::Map::default();
+    move |node| *verdicts.entry(node).or_insert_with(|| is_reachable(node))
+}
 
 pub(super) struct Placement {
     pub policy: PlacementPolicy,
     pub seed: u64,
+    pub max_gatherer_count: usize,
+    pub fast_nodes: Vec<NodeIndex>,
     pub objects: StoredObjects,
     pub attempts: Attempts,
     pub dispatcher: Dispatcher,
     pub partition: PartitionPlacement,
-    survey: Survey,
+    probe: ValueProbe,
     evictions: BTreeMap<NodeIndex, slow_workers::Eviction>,
     /// The pending checks that no worker was allowed to execute at the last plan.
     blocked_checks: Vec<StepIndex>,
@@ -45,15 +53,22 @@ pub(super) struct Placement {
 }
 
 impl Placement {
-    pub fn new(graph: &Graph, is_nested: bool, policy: PlacementPolicy, seed: u64) -> Self {
+    pub fn new(
+        graph: &Graph,
+        context: &crate::RunContext,
+        policy: PlacementPolicy,
+        seed: u64,
+    ) -> Self {
         Self {
             policy,
             seed,
+            max_gatherer_count: 0,
+            fast_nodes: Vec::new(),
             objects: StoredObjects::new(graph.objects().len()),
             attempts: Attempts::default(),
-            dispatcher: Dispatcher::new(graph.step_count(), is_nested),
+            dispatcher: Dispatcher::new(graph.step_count(), context),
             partition: PartitionPlacement::default(),
-            survey: Survey::default(),
+            probe: ValueProbe::default(),
             evictions: BTreeMap::new(),
             blocked_checks: Vec::new(),
             wait_reasons: BTreeMap::new(),
@@ -63,11 +78,11 @@ impl Placement {
         }
     }
 
-    /// Takes back a first plan of which no worker has been told.
-    pub fn discard_plan(&mut self, step_count: usize) {
-        let old = std::mem::replace(&mut self.dispatcher, Dispatcher::new(step_count, false));
-        (self.dispatcher.worker_set, self.dispatcher.now) = (old.worker_set, old.now);
-        (self.plan_count, self.needs_replanning) = (0, true);
+    /// The next plan is assigned. After a split, it ranks no step.
+    pub fn end_holding(&mut self, is_split: bool) {
+        self.partition.min_held_step_count = None;
+        self.has_ranks |= is_split;
+        self.needs_replanning = true;
     }
 
     pub fn request_plan(&mut self) {
@@ -91,7 +106,7 @@ impl Placement {
                 if effect == ReportEffect::FirstOutcome || !verification.is_pending(step) {
                     self.dispatcher.unassign_step(step, Some(node));
                 }
-                self.survey.discard_answer(step);
+                self.probe.discard_answer(step);
                 if dependencies.steps[step].find_value().is_some() {
                     self.announce_value(dependencies, step, was_assignee);
                 }

@@ -7,7 +7,9 @@
 use super::Placement;
 use crate::progress::dependencies::Dependencies;
 use bytes::Bytes;
-use hashfold_model::{Edge, Graph, Hash, Location, Map, NodeIndex, Selector, StepIndex};
+use hashfold_model::{
+    CHUNK_BYTES, Edge, Graph, Hash, Kind, Location, Map, NodeIndex, Selector, StepIndex,
+};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -55,12 +57,23 @@ impl StoredObjects {
         }
     }
 
+    /// Makes workers read the striped blobs whose home is `node` from their shards.
+    pub fn forget_home(&mut self, node: NodeIndex) {
+        for Location { handle, holders } in self.locations.iter_mut().flatten() {
+            if holders[..] == [node] && handle.kind == Kind::Blob && handle.size > CHUNK_BYTES {
+                holders.clear();
+            }
+        }
+    }
+
     /// Returns whether any location was discarded.
     fn discard_unreachable(&mut self, is_reachable: impl Fn(NodeIndex) -> bool) -> bool {
-        let is_unreachable = |Location { holders, .. }: &mut Location| {
+        let mut is_reachable = super::memoize_verdicts(is_reachable);
+        let mut is_unreachable = |Location { holders, .. }: &mut Location| {
             !holders.is_empty() && !holders.iter().any(|node| is_reachable(*node))
         };
-        let discarded = self.locations.iter_mut().filter_map(|slot| slot.take_if(is_unreachable));
+        let discarded =
+            self.locations.iter_mut().filter_map(|slot| slot.take_if(&mut is_unreachable));
         let is_changed = discarded.count() > 0;
         if is_changed {
             self.restoration = Restoration::Discarded;

@@ -40,8 +40,10 @@ pub(crate) struct PartitionPlacement {
     pub export_routes: Map<StepIndex, ExportRoute>,
     /// The nodes that the root's plan has for the partition, and those between them.
     pub home_range: Range<NodeIndex>,
-    /// The root's plan, until the first plan here.
+    /// The root's plan, until the first plan that is assigned here.
     pub root_plan: Vec<PlannedStep>,
+    /// A first plan of this many steps becomes `root_plan` instead of being assigned.
+    pub min_held_step_count: Option<usize>,
     /// What other partitions wait for.
     pub export_demands: BTreeMap<StepIndex, DemandLevel>,
     /// What the last plan needed of the pending and lost imports.
@@ -83,21 +85,21 @@ impl PartitionPlacement {
     /// `None` unless the root has given each of `steps` a home among `workers`, which are sorted.
     pub fn take_root_plan(
         &mut self,
+        step_count: usize,
         steps: &[StepIndex],
         workers: &[WorkerCapacity],
     ) -> Option<Plan> {
         if self.root_plan.is_empty() {
             return None;
         }
-        let mut plan = std::mem::take(&mut self.root_plan);
-        plan.sort_unstable_by_key(|planned| planned.step);
-        let find_home = |step| {
-            let index = plan.binary_search_by_key(step, |planned| planned.step).ok()?;
-            let PlannedStep { home, rank, .. } = plan[index];
+        let (plan, mut indexes) = (std::mem::take(&mut self.root_plan), vec![u32::MAX; step_count]);
+        (0..).zip(&plan).for_each(|(index, planned)| indexes[planned.step as usize] = index);
+        let find_home = |step: &StepIndex| {
+            let PlannedStep { home, rank, .. } = *plan.get(indexes[*step as usize] as usize)?;
             workers.binary_search_by_key(&home, |worker| worker.node).ok().map(|_| (home, rank))
         };
         let (nodes, ranks) = steps.iter().map(find_home).collect::<Option<_>>()?;
-        Some(Plan { nodes, ranks })
+        Some(Plan { nodes, ranks, gatherers: Default::default() })
     }
 }
 

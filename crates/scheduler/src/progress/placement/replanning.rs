@@ -1,12 +1,12 @@
 //! Decides which steps must run, and reassigns them when workers or values are lost.
 
-use super::survey::SurveyedRun;
-use super::{Lender, Placement, ValueRequests};
+use super::value_probe::ProbedRun;
+use super::{PinHolder, Placement, ValueRequests};
 use crate::PlanningState;
 use crate::planner::{Plan, Planner};
 use crate::progress::dependencies::{Availability, Dependencies, Role};
 use crate::progress::verification::Verification;
-use crate::{DemandLevel, ValueId, WorkerCapacity};
+use crate::{DemandLevel, PlannedStep, ValueId, WorkerCapacity};
 use hashfold_model::{Location, NodeIndex, Outcome, Set, StepIndex};
 
 /// What the run needs of a step. Each includes the previous ones.
@@ -14,11 +14,11 @@ use hashfold_model::{Location, NodeIndex, Outcome, Set, StepIndex};
 enum Demand {
     None,
     Outcome,
-    /// For readers that already keep the value live, or whose miss costs less than a survey.
+    /// For readers that already keep the value live, or whose miss costs less than a probe.
     Bytes,
     /// For a reader that is about to be assigned.
-    Loan,
-    /// A loan of every object that the value reaches.
+    RemotePin,
+    /// A remote pin of every object that the value reaches.
     Closure,
 }
 
@@ -26,8 +26,8 @@ enum Demand {
 struct RemainingWork {
     /// In topological order.
     unassigned_steps: Vec<StepIndex>,
-    /// The steps whose values the survey must ask for.
-    unsurveyed_steps: Vec<StepIndex>,
+    /// The steps whose values the probe must ask for.
+    unprobed_steps: Vec<StepIndex>,
 }
 
 impl Placement {
@@ -45,13 +45,14 @@ impl Placement {
         dependencies: &mut Dependencies,
         is_reachable: impl Fn(NodeIndex) -> bool,
     ) {
-        self.survey.retain_loans(|_, lender| is_reachable(lender.node));
+        self.probe.retain_pins(|_, holder| is_reachable(holder.node));
+        let mut is_reachable = super::memoize_verdicts(is_reachable);
         let is_nested = dependencies.context.depth > 0;
         let has_lost_worker = self.dispatcher.iterate_totals().any(|(node, _)| !is_reachable(node));
         for step in dependencies.topology.order() {
             // The worker that handed a consumer over may have been the one to keep the value live.
             let has_moved = |consumer: &StepIndex| self.dispatcher.is_handed_over(*consumer);
-            let state = &mut dependencies.steps[*step];
+            let state = &dependencies.steps[*step];
             if let Some(holder) = state.find_value().and_then(|value| value.holders.first())
                 && state.availability == Availability::Assumed
                 && (is_nested || !state.is_output())
@@ -59,37 +60,37 @@ impl Placement {
                     || has_lost_worker
                         && dependencies.topology.get_consumers(*step).iter().any(has_moved))
             {
-                state.availability = Availability::Doubtful;
+                dependencies.steps[*step].availability = Availability::Doubtful;
                 self.needs_replanning = true;
             }
         }
     }
 
-    /// The values to borrow before the next plan. Pass the result to `handle_lenders`.
+    /// The values to pin before the next plan. Pass the result to `handle_pin_holders`.
     pub fn take_value_requests(&mut self) -> Option<ValueRequests> {
-        self.survey.take_requests()
+        self.probe.take_requests()
     }
 
-    /// `lenders` has at most one entry for each step. Keep its loan while `is_borrowed` holds.
+    /// `holders` has at most one entry for each step. Keep its remote pin while `is_pinned` holds.
     /// Workers still need the values of `awaited_steps`.
-    pub fn handle_lenders(
+    pub fn handle_pin_holders(
         &mut self,
-        lenders: impl Iterator<Item = (StepIndex, Lender)>,
+        holders: impl Iterator<Item = (StepIndex, PinHolder)>,
         awaited_steps: &[StepIndex],
     ) {
-        self.survey.finish_round(lenders, awaited_steps);
+        self.probe.finish_round(holders, awaited_steps);
         self.needs_replanning = true;
     }
 
-    pub fn is_borrowed(&self, step: StepIndex) -> bool {
-        self.survey.find_lender(step).is_some()
+    pub fn is_pinned(&self, step: StepIndex) -> bool {
+        self.probe.find_holder(step).is_some()
     }
 
-    /// Ends the loans of the values that no assigned step reads. Call it periodically.
+    /// Ends the remote pins of the values that no assigned step reads. Call it periodically.
     pub fn release_dead_values(&mut self, dependencies: &Dependencies) {
-        if !self.survey.is_running() && !self.needs_replanning() && !self.is_backing_off() {
+        if !self.probe.is_running() && !self.needs_replanning() && !self.is_backing_off() {
             let is_assigned = |step: &StepIndex| self.dispatcher.find_worker(*step).is_some();
-            self.survey.retain_loans(|step, _| {
+            self.probe.retain_pins(|step, _| {
                 dependencies.topology.get_consumers(step).iter().any(is_assigned)
             });
         }
@@ -114,7 +115,7 @@ impl Placement {
 
     pub fn needs_replanning(&self) -> bool {
         (self.needs_replanning || self.dispatcher.has_returned_steps)
-            && !self.survey.is_running()
+            && !self.probe.is_running()
             && !self.is_backing_off()
     }
 
@@ -123,14 +124,14 @@ impl Placement {
         self.dispatcher.is_backing_off()
     }
 
-    /// Assigns every step that must run and has no worker, unless a survey or a restoration must end
+    /// Assigns every step that must run and has no worker, unless a probe or a restoration must end
     /// first. It takes time linear in the graph.
     pub fn update_plan(&mut self, dependencies: &mut Dependencies, verification: &Verification) {
-        if self.survey.is_running() || self.is_backing_off() {
+        if self.probe.is_running() || self.is_backing_off() {
             return;
         }
         let workers = self.dispatcher.worker_set.list_ready_workers(self.dispatcher.now);
-        let RemainingWork { unassigned_steps: mut steps, unsurveyed_steps } =
+        let RemainingWork { unassigned_steps: mut steps, unprobed_steps } =
             self.find_remaining_work(dependencies, verification);
         self.omit_blocked_consumers(dependencies, &mut steps);
         self.dispatcher.has_returned_steps = false;
@@ -141,19 +142,21 @@ impl Placement {
         let (Dependencies { graph, topology, steps: table, .. }, dispatcher) =
             (&*dependencies, &self.dispatcher);
         let used_workers = if self.plan_count > 0 { &workers[..] } else { &[] };
-        let run = SurveyedRun { graph, topology, steps: table, dispatcher, workers: used_workers };
-        if is_restoring || workers.is_empty() || self.survey.start_round(unsurveyed_steps, &run) {
+        let run = ProbedRun { graph, topology, steps: table, dispatcher, workers: used_workers };
+        if is_restoring || workers.is_empty() || self.probe.start_round(unprobed_steps, &run) {
             return;
         }
-        self.survey.finish_plan();
+        self.probe.finish_plan();
         if steps.is_empty() {
             return;
         }
-        let root_plan = self.partition.take_root_plan(&steps, &workers);
+        let root_plan = self.partition.take_root_plan(dependencies.steps.len(), &steps, &workers);
         let nearby_workers = root_plan
             .is_none()
             .then(|| self.select_nearby_workers(dependencies, &steps, &workers))
             .flatten();
+        let is_first_plan =
+            root_plan.is_none() && !self.has_ranks && self.partition.home_range.is_empty();
         let planner = Planner {
             graph: &dependencies.graph,
             topology: &dependencies.topology,
@@ -161,8 +164,21 @@ impl Placement {
             workers: nearby_workers.as_ref().unwrap_or(&workers),
             first_node: dependencies.local_node,
             policy: self.policy,
+            fast_nodes: &self.fast_nodes,
+            // Workers learn the gatherers from their first assignment.
+            max_gatherer_count: if is_first_plan { self.max_gatherer_count } else { 0 },
         };
-        let Plan { nodes, ranks } = root_plan.unwrap_or_else(|| planner.plan_steps(&steps));
+        let Plan { nodes, ranks, gatherers } =
+            root_plan.unwrap_or_else(|| planner.plan_steps(&steps));
+        if is_first_plan {
+            dependencies.context.gatherers = gatherers;
+        }
+        if self.partition.min_held_step_count.is_some_and(|count| steps.len() >= count) {
+            let planned = steps.into_iter().zip(nodes).zip(ranks);
+            let planned = planned.map(|((step, home), rank)| PlannedStep { step, home, rank });
+            return self.partition.root_plan = planned.collect();
+        }
+        self.partition.min_held_step_count = None;
         let is_replanned = self.plan_count > 0;
         self.plan_count += 1;
         let has_ranks = std::mem::replace(&mut self.has_ranks, true);
@@ -203,37 +219,38 @@ impl Placement {
         }
     }
 
-    /// Marks the value of `step` lost or borrowed, as the survey found it. Returns false if the survey
+    /// Marks the value of `step` lost or pinned, as the probe found it. Returns false if the probe
     /// must ask for it.
-    fn apply_survey(
+    fn apply_probe(
         &mut self,
         dependencies: &mut Dependencies,
         step: StepIndex,
         demand: Demand,
     ) -> bool {
-        let state = &mut dependencies.steps[step];
+        let state = &dependencies.steps[step];
         let Some(value) = state.find_available_value() else { return true };
         let is_durable =
             state.is_persisted() && dependencies.context.depth == 0 || value.holders.is_empty();
         let is_due = match state.availability {
             Availability::Doubtful => demand >= Demand::Bytes,
-            _ => demand >= Demand::Loan && !is_durable,
+            _ => demand >= Demand::RemotePin && !is_durable,
         };
-        if !is_due || !self.survey.has_answer(step) {
+        if !is_due || !self.probe.has_answer(step) {
             return !is_due;
         }
-        let lender = self.survey.find_lender(step);
-        match lender.filter(|lender| lender.has_closure || demand < Demand::Closure) {
-            Some(Lender { node, .. }) => {
+        let holder = self.probe.find_holder(step);
+        match holder.filter(|holder| holder.has_closure || demand < Demand::Closure) {
+            Some(PinHolder { node, .. }) => {
                 let others = value.holders.iter().copied().filter(|holder| *holder != node);
                 let holders = [node].into_iter().chain(others).collect();
-                state.set_outcome(Outcome::Value(value.handle), holders);
+                let outcome = Outcome::Value(value.handle);
+                dependencies.steps[step].set_outcome(outcome, holders);
             }
             // Its readers have finished, and their records were waiting for the lost node.
             None if demand == Demand::Bytes
                 && !state.is_output()
-                && !self.survey.is_awaited(step) => {}
-            None => state.availability = Availability::Lost,
+                && !self.probe.is_awaited(step) => {}
+            None => dependencies.steps[step].availability = Availability::Lost,
         }
         true
     }
@@ -254,7 +271,7 @@ impl Placement {
         } else if self.attempts.requires_bytes(step) {
             Demand::Closure
         } else {
-            Demand::Loan
+            Demand::RemotePin
         }
     }
 
@@ -300,8 +317,8 @@ impl Placement {
             if state.cause.is_some() || demand == Demand::None && !is_checked {
                 continue;
             }
-            if !self.apply_survey(dependencies, step, demand) {
-                work.unsurveyed_steps.push(step);
+            if !self.apply_probe(dependencies, step, demand) {
+                work.unprobed_steps.push(step);
             }
             if dependencies.steps[step].record.is_unconfirmed() {
                 dependencies.queue_computation_record(step);
@@ -310,7 +327,7 @@ impl Placement {
             if state.is_import() {
                 let level = match demand {
                     Demand::Closure if state.is_lost() => DemandLevel::Closure,
-                    Demand::Bytes | Demand::Loan if state.is_lost() => DemandLevel::Bytes,
+                    Demand::Bytes | Demand::RemotePin if state.is_lost() => DemandLevel::Bytes,
                     _ if state.is_pending() => DemandLevel::Outcome,
                     _ => continue,
                 };

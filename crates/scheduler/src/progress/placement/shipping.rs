@@ -62,9 +62,15 @@ impl Placement {
         let is_known =
             |input: StepIndex| dependencies.steps[input].find_available_value().is_some();
         let has_retries = self.is_waiting_for_objects();
-        self.dispatcher.probe_workers(has_retries, |step| {
+        let starved_steps = self.dispatcher.probe_workers(has_retries, |step| {
             dependencies.graph.iterate_demands(step).all(is_known)
         });
+        for (node, step) in starved_steps {
+            self.dispatcher
+                .open_outbox(node)
+                .forwarded
+                .extend(dependencies.graph.iterate_demands(step));
+        }
     }
 
     /// Makes `poll_assignment` return a message for `node`, even an empty one.
@@ -145,6 +151,8 @@ impl Placement {
             );
             if assigned.mode == ExecutionMode::First {
                 self.dispatcher.expect_report(step);
+                // A lost value may have been found since its step was assigned.
+                dependencies.inherited.take_if(|_| dependencies.steps[step].is_settled());
             }
             builder.assignment.add_step(assigned, operation, limits);
         }
@@ -184,6 +192,7 @@ impl Placement {
                 && self.is_transient(dependencies, verification, step),
             is_movable: !verification.is_pending(step)
                 && attempt.is_none_or(|a| !a.is_immovable && !a.history.is_constrained()),
+            is_copy: false,
             requires_bytes: attempt.is_some_and(|attempt| attempt.requires_bytes),
             timeout_count: attempt.map_or(0, |attempt| attempt.timeout_count),
             mode,
@@ -286,7 +295,7 @@ impl AssignmentBuilder {
             is_exclusive,
             key_prefix: None,
             bytes,
-            loan: None,
+            remote_pin: None,
         };
         self.assignment.values.push(value);
     }

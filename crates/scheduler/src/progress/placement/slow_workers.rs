@@ -5,7 +5,7 @@
 
 use super::Placement;
 use crate::progress::dependencies::Dependencies;
-use hashfold_model::{NodeIndex, SlowNodes};
+use hashfold_model::{NodeIndex, SlowNodes, SlowResource};
 use std::time::Duration;
 
 /// Handovers and copies relieve a slow CPU without a new plan, so it keeps its steps for this long.
@@ -32,12 +32,31 @@ impl Placement {
             let pending = Eviction::Pending { due_time: now + SLOW_CPU_GRACE_PERIOD };
             let eviction = self.evictions.entry(node).or_insert(pending);
             let due_eviction = match *eviction {
+                // Its values are in memory, and another worker would have to receive them again.
+                Eviction::Pending { due_time }
+                    if now < due_time
+                        && dependencies.context.gatherers.contains(&node)
+                        && !slow_nodes.0[&node].contains(&SlowResource::Link) =>
+                {
+                    continue;
+                }
+                // Without its steps, a starved host serves its values sooner than they are recomputed.
+                _ if slow_nodes.0[&node].contains(&SlowResource::Host)
+                    && !slow_nodes.0[&node].contains(&SlowResource::Link) =>
+                {
+                    Eviction::Steps
+                }
                 _ if slow_nodes.has_slow_io(node) => Eviction::StepsAndValues,
                 Eviction::Pending { due_time } if now < due_time => continue,
                 _ => Eviction::Steps,
             };
-            if std::mem::replace(eviction, due_eviction) < due_eviction && self.plan_count > 0 {
+            let previous_eviction = std::mem::replace(eviction, due_eviction.max(*eviction));
+            if previous_eviction < due_eviction && self.plan_count > 0 {
                 self.revoke_steps(dependencies, node);
+                // The objects of a nested run are its parent's values, which have no records.
+                if dependencies.context.depth == 0 {
+                    self.objects.forget_home(node);
+                }
                 if due_eviction == Eviction::StepsAndValues {
                     self.discard_unreachable_values(dependencies, |holder| holder != node);
                 }

@@ -2,7 +2,7 @@
 
 use super::*;
 use crate::{Charge, Spending};
-use hashfold_model::{Hash, PricedExecution, StatementId, Usage};
+use hashfold_model::{Evidence, PricedExecution, StatementId, Usage};
 
 /// Runs the first `reported_count` of two steps. Returns the statement of their block.
 fn run_steps(reported_count: StepIndex) -> (Progress, StatementId) {
@@ -94,4 +94,57 @@ fn block_is_withdrawn_if_an_unreported_execution_may_have_read_an_unreported_val
     for unreported_steps in [&[][..], &[0], &[1], &[2]] {
         assert!(is_block_settled(unreported_steps), "{unreported_steps:?}");
     }
+}
+
+/// Starts a chain of two steps at a check rate of 1, and reports only the consumer, step 1.
+fn report_consumer_first() -> Progress {
+    let start_chain = || {
+        let mut scenario = Scenario::default();
+        let producer = scenario.add_step("sum", &[]);
+        scenario.add_step("sum", &[Edge::Strict(producer)]);
+        scenario.start_run(1)
+    };
+    let (mut progress, mut reference) = (start_chain(), start_chain());
+    reference.report_execution(0, 0);
+    let key = reference.compute_resolved_key(1).unwrap();
+    progress.set_check_rate(1.0);
+    progress.open_ledger(Some(Hash::default()));
+    let mut finished = create_finished_step(0, 1, key);
+    let evidence = Evidence { outcome: finished.outcome, node: 0 };
+    finished.witness = Some(progress.context().create_witness(evidence, true, None));
+    let execution = PricedExecution { procedure_prefix: 0, usage: Usage::default() };
+    finished.charges.push(Charge::ClaimedReduction { key, execution, step: 1 });
+    progress.report_step(0, (1, Binding::default()), StepResult::Finished(finished));
+    progress
+}
+
+fn count_charged_executions(progress: &mut Progress) -> u64 {
+    let spending = progress.take_spending();
+    progress.ledger_mut().add_spending(spending);
+    progress.ledger().execution_count()
+}
+
+#[test]
+fn execution_is_charged_only_once_it_can_be_sampled() {
+    let mut progress = report_consumer_first();
+    assert_eq!(count_charged_executions(&mut progress), 0);
+    assert!(progress.sample_executed_steps().is_empty());
+    progress.report_execution(0, 0);
+    assert_eq!(count_charged_executions(&mut progress), 1);
+    assert_eq!(progress.sample_executed_steps(), [1]);
+}
+
+#[test]
+fn block_is_withdrawn_if_a_reported_step_has_a_failed_input() {
+    let mut progress = report_consumer_first();
+    let mut finished = create_finished_step(0, 0, progress.dependencies.hashes[0]);
+    finished.outcome = Outcome::Failure(hashfold_model::Failure::Exit(1));
+    let execution = PricedExecution { procedure_prefix: 0, usage: Usage::default() };
+    let key = progress.dependencies.hashes[0];
+    finished.charges.push(Charge::ClaimedReduction { key, execution, step: 0 });
+    progress.report_step(0, (0, Binding::default()), StepResult::Finished(finished));
+    assert_eq!(count_charged_executions(&mut progress), 1);
+    progress.withdraw_incomplete_blocks();
+    let statement = progress.dependencies.context.block_statements.unwrap().select_statement(0);
+    assert!(!progress.ledger_mut().seal_statements().0.contains(&statement));
 }

@@ -107,8 +107,8 @@ fn lost_delivery_is_repaired_while_retries_keep_its_consumer_busy() {
     let missing = MissingInput { object: create_handle("entry", 8).hash, inputs: Vec::new() };
     progress.report_step(1, (CONSUMER, Binding::default()), StepResult::Missing(missing));
     progress.update_plan();
-    progress.handle_lenders(
-        [(PRODUCER, crate::Lender { node: 0, has_closure: true })].into_iter(),
+    progress.handle_pin_holders(
+        [(PRODUCER, crate::PinHolder { node: 0, has_closure: true })].into_iter(),
         &[],
     );
     progress.update_plan();
@@ -121,4 +121,36 @@ fn lost_delivery_is_repaired_while_retries_keep_its_consumer_busy() {
         take_assignments(&mut progress).get(&1).is_some_and(|sent| has_value(sent, PRODUCER))
     });
     assert!(is_repaired);
+}
+
+#[test]
+fn steps_of_a_slow_home_are_spread_and_do_not_read_from_it() {
+    let mut scenario = Scenario::default();
+    for home in 0..12 {
+        let input = scenario.add_input(16 * MEGABYTE, &[home % 4]);
+        scenario.add_step("read", &[input]);
+    }
+    let mut progress = scenario.start_run(4);
+    take_assignments(&mut progress);
+    let slow_nodes = [(3, [hashfold_model::SlowResource::Disk].into())];
+    progress.set_slow_nodes(hashfold_model::SlowNodes(slow_nodes.into()));
+    progress.update_plan();
+    let assignments = take_assignments(&mut progress);
+    for node in 0..3 {
+        assert_eq!(assignments[&node].steps.len(), 1, "node {node}");
+        assert!(assignments[&node].values.iter().all(|value| value.location.holders.is_empty()));
+    }
+}
+
+#[test]
+fn idle_worker_gets_its_values_again_before_its_steps() {
+    let mut progress = start_pair();
+    progress.report_execution(0, PRODUCER);
+    for (time_ms, expected_step_count) in [(150, 0), (750, 1)] {
+        progress.set_time(Duration::from_millis(time_ms));
+        progress.probe_workers();
+        let assignment = &take_assignments(&mut progress)[&1];
+        assert!(has_value(assignment, PRODUCER));
+        assert_eq!(assignment.steps.len(), expected_step_count, "after {time_ms} ms");
+    }
 }

@@ -1,7 +1,7 @@
 //! What follows when a worker cannot fetch an object.
 
 use super::*;
-use crate::{CheckPurpose, Lender, MissingInput, ValueId};
+use crate::{CheckPurpose, MissingInput, PinHolder, ValueId};
 
 fn start_single_step() -> Progress {
     let mut scenario = Scenario::default();
@@ -111,16 +111,18 @@ fn start_chain() -> Progress {
     progress
 }
 
-/// Plans while node 2 lends only the values of `cached_steps`. Returns the number of survey rounds.
+/// Plans while node 2 pins only the values of `cached_steps`. Returns the number of probe rounds.
 fn plan_with_cache(progress: &mut Progress, cached_steps: &[StepIndex]) -> usize {
     for round_count in 0.. {
         progress.update_plan();
         let Some(requests) = progress.take_value_requests() else { return round_count };
         assert_eq!(progress.count_assigned_steps(), 0);
         let steps = requests[&2].iter().map(|(step, _)| *step);
-        let lender = Lender { node: 2, has_closure: true };
-        progress
-            .handle_lenders(steps.filter(|s| cached_steps.contains(s)).map(|s| (s, lender)), &[]);
+        let holder = PinHolder { node: 2, has_closure: true };
+        progress.handle_pin_holders(
+            steps.filter(|s| cached_steps.contains(s)).map(|s| (s, holder)),
+            &[],
+        );
     }
     unreachable!("the range has no end")
 }
@@ -141,21 +143,21 @@ fn one_plan_recomputes_exactly_the_absent_ancestry() {
 }
 
 #[test]
-fn missed_value_that_a_node_lends_is_not_recomputed() {
+fn missed_value_that_a_node_pins_is_not_recomputed() {
     let mut progress = start_chain_with_miss();
     assert_eq!(plan_with_cache(&mut progress, &[LAST - 1]), 1);
     assert_eq!(list_assigned_steps(&progress), [LAST]);
 }
 
 #[test]
-fn value_is_borrowed_until_its_consumers_finish() {
+fn value_is_pinned_until_its_consumers_finish() {
     let mut progress = start_chain_with_miss();
     plan_with_cache(&mut progress, &[10, 20]);
     progress.release_dead_values();
-    assert_eq!([10, 20].map(|step| progress.is_borrowed(step)), [false, true]);
+    assert_eq!([10, 20].map(|step| progress.is_pinned(step)), [false, true]);
     progress.report_execution(progress.get_assignee(21), 21);
     progress.release_dead_values();
-    assert!(!progress.is_borrowed(20));
+    assert!(!progress.is_pinned(20));
 }
 
 #[test]
@@ -172,14 +174,14 @@ fn durable_output_that_a_tree_keeps_missing_is_computed_again() {
         progress.handle_persistence(tree, Some(removed_hash));
         progress.update_plan();
         while progress.take_value_requests().is_some() {
-            progress.handle_lenders(std::iter::empty(), &[]);
+            progress.handle_pin_holders(std::iter::empty(), &[]);
             progress.update_plan();
         }
     }
     assert!(progress.placement.dispatcher.find_worker(entry).is_some());
 }
 
-/// Lets `reader` miss the value of `input` for ten seconds, during which no node lends a value.
+/// Lets `reader` miss the value of `input` for ten seconds, during which no node pins a value.
 fn miss_repeatedly(progress: &mut Progress, reader: StepIndex, input: StepIndex) {
     let object = progress.find_value(input).unwrap().handle.hash;
     for elapsed_s in 0..10 {
@@ -225,8 +227,8 @@ fn value_of_a_lost_node_is_recomputed_only_if_its_consumer_has_not_finished() {
         let mut progress = start_chain();
         progress.discard_unreachable_values(|_| false);
         progress.update_plan();
-        let lender = Lender { node: 2, has_closure: true };
-        progress.handle_lenders([(LAST - 2, lender)].into_iter(), awaited_steps);
+        let holder = PinHolder { node: 2, has_closure: true };
+        progress.handle_pin_holders([(LAST - 2, holder)].into_iter(), awaited_steps);
         progress.update_plan();
         assert_eq!(list_assigned_steps(&progress), [awaited_steps, &[LAST]].concat());
     }

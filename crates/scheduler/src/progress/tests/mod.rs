@@ -17,7 +17,7 @@ use crate::{
 };
 use crate::{FinishedStep, PlacementPolicy, Report, RunContext, StepReport, StepResult};
 use hashfold_model::{
-    Application, Edge, GraphBuilder, Handle, JobId, Kind, Limit, Limits, Location, NodeIndex,
+    Application, Edge, GraphBuilder, Handle, Hash, JobId, Kind, Limit, Limits, Location, NodeIndex,
     Operation, Outcome, StepIndex, TenantId,
 };
 use std::{sync::Arc, time::Duration};
@@ -38,6 +38,23 @@ fn create_retry(reason: RetryReason) -> StepResult {
 
 fn create_disk_failure(shortage: DiskShortage) -> StepResult {
     create_retry(RetryReason::DiskSpace { required_bytes: MEGABYTE, shortage })
+}
+
+fn create_finished_step(node: NodeIndex, step: StepIndex, resolved_key: Hash) -> FinishedStep {
+    FinishedStep {
+        key_prefix: resolved_key.get_prefix(),
+        outcome: Outcome::Value(create_handle(&format!("result {step}"), 8)),
+        holders: [node][..].into(),
+        executor: node,
+        was_executed: true,
+        witness: None,
+        hit_witness: None,
+        is_unchecked_hit: false,
+        is_check: false,
+        durability: crate::OutputDurability::Cached,
+        charges: Default::default(),
+        diagnostic: String::new(),
+    }
 }
 
 /// A graph whose steps are all outputs, with the locations of its inputs.
@@ -106,20 +123,7 @@ impl Progress {
     }
 
     fn report_execution(&mut self, node: NodeIndex, step: StepIndex) {
-        let finished = FinishedStep {
-            key_prefix: self.compute_resolved_key(step).unwrap().get_prefix(),
-            outcome: Outcome::Value(create_handle(&format!("result {step}"), 8)),
-            holders: [node][..].into(),
-            executor: node,
-            was_executed: true,
-            witness: None,
-            hit_witness: None,
-            is_unchecked_hit: false,
-            is_check: false,
-            is_durable: false,
-            charges: Default::default(),
-            diagnostic: String::new(),
-        };
+        let finished = create_finished_step(node, step, self.compute_resolved_key(step).unwrap());
         self.report_step(node, (step, Binding::default()), StepResult::Finished(finished));
     }
 

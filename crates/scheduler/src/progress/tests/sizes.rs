@@ -82,7 +82,7 @@ fn coordinator_keeps_a_bounded_total_of_the_logs_of_failed_and_aborted_steps() {
             hit_witness: None,
             is_unchecked_hit: false,
             is_check: false,
-            is_durable: false,
+            durability: crate::OutputDurability::Cached,
             charges: Default::default(),
             diagnostic: log.clone(),
         };

@@ -42,3 +42,24 @@ fn aborted_step_of_an_earlier_owner_is_executed_once_more() {
         assert_eq!(progress.find_abort().is_some(), is_final);
     }
 }
+
+/// A worker keeps the context of the run's first owner, whose condition a successor does not check.
+#[test]
+fn conditional_output_is_durable_only_for_the_owner_of_its_condition() {
+    let condition = hashfold_model::WriteCondition { view_version: 7, removal_count: 3 };
+    for own_condition in [Some(condition), None] {
+        let mut scenario = Scenario::default();
+        let step = scenario.add_step("output", &[]);
+        let mut progress = scenario.start_run(1);
+        progress.dependencies.context.write_condition = own_condition;
+        let finished = FinishedStep {
+            durability: crate::OutputDurability::Conditional,
+            ..create_finished_step(0, step, progress.hashes()[step as usize])
+        };
+        progress.report_step(0, (step, Binding::default()), StepResult::Finished(finished));
+        assert_eq!(progress.get_write_condition(), own_condition);
+        assert_eq!(progress.take_unpersisted_outputs().is_empty(), own_condition.is_some());
+        progress.reconfirm_outputs();
+        assert_eq!(progress.get_write_condition(), None);
+    }
+}

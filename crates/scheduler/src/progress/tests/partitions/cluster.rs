@@ -45,6 +45,9 @@ impl Cluster {
         let mut root = workload.plan_run();
         let epochs = vec![0; map.as_ref().map_or(1, PartitionMap::count_partitions)];
         let partitions = map.as_ref().map_or(Vec::new(), |map| root.split_run(map, &epochs));
+        if map.is_none() {
+            root.assign_held_plan();
+        }
         let step_count = workload.graph.step_count();
         let mut cluster = Self {
             workload,
@@ -125,9 +128,9 @@ impl Cluster {
             if let Some(requests) = run.take_value_requests() {
                 let values = BTreeMap::from_iter(requests.into_values().flatten());
                 let cached = values.iter().filter(|(_, v)| self.cached_values.contains(&v.hash));
-                let lenders =
-                    cached.map(|(step, _)| (*step, Lender { node: 0, has_closure: true }));
-                run.handle_lenders(lenders, &Vec::from_iter(values.keys().copied()));
+                let holders =
+                    cached.map(|(step, _)| (*step, PinHolder { node: 0, has_closure: true }));
+                run.handle_pin_holders(holders, &Vec::from_iter(values.keys().copied()));
             }
         }
         while let Some((node, assignment)) = run.poll_assignment() {
@@ -212,7 +215,7 @@ impl Cluster {
                 hit_witness: None,
                 is_unchecked_hit: false,
                 is_check: matches!(mode, ExecutionMode::Check { .. }),
-                is_durable: false,
+                durability: crate::OutputDurability::Cached,
                 charges: charge.into_iter().collect(),
                 diagnostic: format!("log of {key}"),
             })

@@ -41,7 +41,7 @@ fn get_error(cluster: &Cluster, step: StepIndex) -> (StepIndex, StepError) {
 fn map_has_ranges_of_consecutive_homes_with_similar_step_counts() {
     let create_map = |homes: &[u32], range_count| {
         let plan = (1..).zip(homes).map(|(step, &home)| PlannedStep { step, home, rank: 0 });
-        PartitionMap::from_plan(homes.len() + 1, &Vec::from_iter(plan), range_count)
+        PartitionMap::from_plan(homes.len() + 1, Vec::from_iter(plan).iter(), range_count)
     };
     assert_eq!(create_map(&[9, 2, 7, 2, 4, 2], 2).0, [0, 2, 1, 2, 1, 2, 1]);
     assert_eq!(create_map(&[5, 5, 5, 8], 200).0, [0, 1, 1, 1, 2]);
@@ -126,7 +126,7 @@ fn consumer_that_used_another_value_than_its_import_runs_again() {
         hit_witness: None,
         is_unchecked_hit: false,
         is_check: false,
-        is_durable: false,
+        durability: crate::OutputDurability::Cached,
         charges: Default::default(),
         diagnostic: String::new(),
     };
@@ -249,7 +249,11 @@ fn seal_from_before_a_fault_arrived_is_rejected() {
     let mut cluster = finish_chain(3);
     let earlier_seal = cluster.create_seal(2, &BTreeSet::new());
     let faulted_key = cluster.workload.hashes[0];
-    cluster.owners.iter_mut().for_each(|owner| owner.run.apply_faults(|key| *key == faulted_key));
+    cluster.owners.iter_mut().for_each(|owner| {
+        owner
+            .run
+            .apply_faults(|key| (*key == faulted_key).then_some(crate::FaultVisibility::Visible))
+    });
     let rejection = cluster.seal_job().unwrap_err();
     assert_eq!(rejection, SealRejection::SequenceMismatch { sender: 0, receiver: 1 });
     cluster.drive_until_idle();
@@ -273,7 +277,9 @@ fn other_outcome_from_a_new_owner_is_recorded_as_a_disagreement() {
     cluster.drive_until_idle();
     assert_eq!(cluster.evidence[&key], [outcome, wrong_outcome].into());
     assert_eq!(cluster.seal_job().unwrap_err(), SealRejection::UnconfirmedImport(1));
-    cluster.owners[0].run.apply_faults(|faulted_key| *faulted_key == key);
+    cluster.owners[0].run.apply_faults(|faulted_key| {
+        (*faulted_key == key).then_some(crate::FaultVisibility::Visible)
+    });
     cluster.drive_until_idle();
     assert_eq!(get_error(&cluster, 1), (0, StepError::DeterminismFault));
     assert!(cluster.seal_job().unwrap().is_finished);
@@ -322,7 +328,7 @@ fn fork_of_the_root_recomputes_the_input_of_a_merged_step() {
     assert!(fork.request_check(2, CheckPurpose::Sampled, &[]));
     fork.update_plan();
     assert!(fork.take_value_requests().is_some());
-    fork.handle_lenders(std::iter::empty(), &[]);
+    fork.handle_pin_holders(std::iter::empty(), &[]);
     fork.update_plan();
     assert_eq!(fork.count_assigned_steps(), 3);
 }
@@ -349,7 +355,7 @@ fn owner_replans_in_its_range_while_enough_of_it_remains() {
     let steps = Vec::from_iter((0..800).map(|step| (step, vec![])));
     let workload = Workload::new(&steps, &Vec::from_iter(0..800));
     let mut root = workload.plan_run();
-    root.placement.discard_plan(steps.len());
+    root.placement.partition.root_plan.clear();
     root.set_workers(create_workers(20));
     root.update_plan();
     let partition = root.split_run(&root.create_partition_map(2), &[0; 3]).remove(0);
@@ -373,6 +379,34 @@ fn long_chain_of_lost_values_is_reported_as_deep() {
         cluster.drive_until_idle();
         assert_eq!(cluster.owners.iter().any(|owner| owner.run.has_deep_recomputation()), is_deep);
     }
+}
+
+/// Ten chains of two steps form a ring, so each owner both imports and exports a lost value.
+#[test]
+fn unrelated_lost_values_are_not_reported_as_deep() {
+    const CHAIN_COUNT: u32 = 10;
+    let leaves = (0..CHAIN_COUNT).map(|chain| (chain, vec![]));
+    let consumers = (0..CHAIN_COUNT).map(|chain| (CHAIN_COUNT, vec![Edge::Strict(chain)]));
+    let outputs = Vec::from_iter(CHAIN_COUNT..2 * CHAIN_COUNT);
+    let workload = Workload::new(&Vec::from_iter(leaves.chain(consumers)), &outputs);
+    let partitions = (0..2 * CHAIN_COUNT).map(|step| (step + step / CHAIN_COUNT) % CHAIN_COUNT);
+    let map = PartitionMap(partitions.map(|partition| partition as u8).collect());
+    let mut cluster = Cluster::new(workload, Some(map), 0);
+    cluster.drive_until_idle();
+    cluster.cached_values.clear();
+    for index in (0..CHAIN_COUNT as usize).rev() {
+        let run = &mut cluster.owners[index].run;
+        run.reconfirm_outputs();
+        for step in run.take_unpersisted_outputs() {
+            run.handle_persistence(step, Some(run.find_value(step).unwrap().handle.hash));
+        }
+        cluster.drive_owner(index);
+        while !cluster.messages.is_empty() {
+            cluster.deliver_message();
+        }
+    }
+    cluster.drive_until_idle();
+    assert!(!cluster.owners.iter().any(|owner| owner.run.has_deep_recomputation()));
 }
 
 #[test]

@@ -119,8 +119,9 @@ fn run_job(cluster: &mut Cluster, inject_fault: impl Fn(&mut Cluster, usize)) ->
 fn partitions_keep_hashes_limits_homes_and_ranks() {
     for seed in 0..SEED_COUNT {
         let workload = generate_cluster(seed, true).workload;
-        let root = workload.plan_run();
+        let mut root = workload.plan_run();
         let mut cluster = Cluster::new(workload, Some(root.create_partition_map(3)), seed);
+        root.assign_held_plan();
         cluster.owners.iter_mut().for_each(|owner| owner.run.update_plan());
         for step in 0..root.graph().step_count() as StepIndex {
             let describe_step = |(run, step): (&Progress, StepIndex)| {

@@ -119,6 +119,7 @@ impl Workload {
             run.apply_publication(*step, answers[*step as usize].unwrap().1);
         }
         run.set_workers(create_workers(WORKER_COUNT));
+        run.hold_first_plan(1);
         run.update_plan();
         run
     }

@@ -1,0 +1,191 @@
+//! Appends to a backup, in rounds.
+//!
+//! A round takes the control state first, and the records afterwards. So it has every record and object
+//! that the state relies on. It writes a manifest only if all of those are in the bucket. What an
+//! incomplete round has uploaded goes into the next manifest.
+
+mod catalog;
+mod objects;
+
+use crate::collector::{Collector, Cursors};
+use crate::format::{FileId, Manifest, Page, format_page_name};
+use crate::repository::{Head, Repository};
+use crate::{Backup, BackupError, Result};
+use bytes::Bytes;
+use catalog::Catalog;
+use hashfold_control::{Capture, TableRows};
+use hashfold_model::Hash;
+use hashfold_replication::{ExportedRecord, TableId};
+use objects::ObjectQueue;
+use std::time::{Duration, UNIX_EPOCH};
+
+const MAX_PAGE_ENTRY_COUNT: usize = 64 << 10;
+const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+
+pub struct CompleteRound {
+    pub log_index: u64,
+    pub started_at_ms: u64,
+    pub lost_object_count: u64,
+}
+
+/// After an error of one of its methods, a session must be dropped: it may have discarded changes.
+pub struct Session<'a> {
+    backup: &'a Backup,
+    destination: Bytes,
+    repository: Repository,
+    head: Option<Head>,
+    capture: Capture,
+    cursors: Cursors,
+    /// What the manifests, `page_ids` and `page` have.
+    catalog: Catalog,
+    objects: ObjectQueue,
+    page_ids: Vec<FileId>,
+    page: Page,
+}
+
+impl Backup {
+    /// Repeats a request to the bucket until it succeeds, so that an outage does not end the session.
+    async fn retry_request<T, F: Future<Output = Result<T>>>(
+        &self,
+        mut send_request: impl FnMut() -> F,
+    ) -> T {
+        loop {
+            match send_request().await {
+                Ok(value) => return value,
+                Err(error) => self.report_error(&error),
+            }
+            tokio::time::sleep(RETRY_INTERVAL).await;
+        }
+    }
+}
+
+impl<'a> Session<'a> {
+    pub async fn open(backup: &'a Backup, destination: Bytes) -> Result<Self> {
+        let repository = backup.options.open_repository(&destination)?;
+        let manifest_count = repository.count_manifests().await?;
+        repository.check_writer(manifest_count, backup.control.get_cluster_id()).await?;
+        let catalog = Catalog::create(&backup.options).await?;
+        let head = repository.visit_pages(manifest_count, |page| catalog.add_page(page)).await?;
+        let saved_log_index = head.as_ref().map_or(0, |head| head.manifest.log_index);
+        let mut session = Self {
+            backup,
+            destination,
+            repository,
+            head,
+            capture: Capture::start(&backup.control, rand::random()).await?,
+            cursors: Cursors::default(),
+            catalog,
+            objects: ObjectQueue::default(),
+            page_ids: Vec::new(),
+            page: Page::default(),
+        };
+        let mut next_key = Some(Hash::default());
+        while let Some(start) = next_key {
+            let rows;
+            (rows, next_key) = session.capture.scan_rows(start, saved_log_index).await?;
+            session.add_control_rows(rows).await;
+        }
+        Ok(session)
+    }
+
+    /// Fails if the first or the last manifest is gone. The session may have appended the last one after
+    /// the bucket was emptied, and an expiry rule removes the first one before the others.
+    pub async fn check_manifests(&self) -> Result<()> {
+        let Some(head) = &self.head else { return Ok(()) };
+        let read_hash = |sequence_number| {
+            self.backup.retry_request(move || async move {
+                match self.repository.read_head(sequence_number).await {
+                    Err(error @ BackupError::Unavailable(_)) => Err(error),
+                    result => Ok(result.map(|head| head.hash)),
+                }
+            })
+        };
+        read_hash(1).await?;
+        match read_hash(head.sequence_number).await? == head.hash {
+            true => Ok(()),
+            false => Err(self.repository.create_error("", "has another last manifest")),
+        }
+    }
+
+    /// The inner error says why the round is incomplete, and leaves the session usable.
+    pub async fn run_round(&mut self) -> Result<Result<CompleteRound>> {
+        let started_at_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        if let Err(error) = self.backup.control.wait_for_read_barrier().await {
+            return Ok(Err(error.into()));
+        }
+        let mut changes = self.capture.take_changes().await?;
+        self.add_control_rows(std::mem::take(&mut changes.rows)).await;
+        self.begin_uploads(std::mem::take(&mut changes.closed_epochs)).await?;
+        let mut collector = Collector::new(self.backup, &self.cursors);
+        while let Some(records) = collector.read_records(&mut self.cursors).await {
+            self.add_records(records).await?;
+        }
+        let completeness = collector.check_completeness().await;
+        self.upload_objects().await?;
+        let lost_object_count = match completeness {
+            Ok(()) => self.count_lost_objects(collector.has_all_members()).await,
+            Err(error) => Err(error),
+        };
+        let lost_object_count = match lost_object_count {
+            Ok(count) => count,
+            Err(error) => return Ok(Err(error)),
+        };
+        // After the read barrier of `check_completeness`, this node knows each tenant in the records.
+        let (log_index, state) = (changes.log_index, self.capture.encode_state(changes).await);
+        self.append_manifest(log_index, state, started_at_ms).await?;
+        Ok(Ok(CompleteRound { log_index, started_at_ms, lost_object_count }))
+    }
+
+    async fn add_control_rows(&mut self, rows: TableRows) {
+        for chunk in rows.chunks(MAX_PAGE_ENTRY_COUNT) {
+            self.page.control_rows.extend_from_slice(chunk);
+            self.write_full_page().await;
+        }
+    }
+
+    async fn add_records(&mut self, records: Vec<ExportedRecord>) -> Result<()> {
+        let (objects, mut records): (Vec<_>, Vec<_>) =
+            records.into_iter().partition(|record| record.table == TableId::Objects);
+        records.extend(self.queue_objects(objects).await?);
+        self.page.records.extend(self.catalog.add_new_records(records).await?);
+        self.write_full_page().await;
+        if self.objects.is_full() {
+            self.upload_objects().await?;
+        }
+        Ok(())
+    }
+
+    async fn write_full_page(&mut self) {
+        let Page { control_rows, records, segments } = &self.page;
+        let handle_count: usize = segments.iter().map(|segment| segment.get_handles().len()).sum();
+        if control_rows.len() + records.len() + handle_count >= MAX_PAGE_ENTRY_COUNT {
+            let (id, page) = (rand::random(), std::mem::take(&mut self.page));
+            let name = format_page_name(id);
+            self.backup.retry_request(|| self.repository.write_value(&name, &page)).await;
+            self.page_ids.push(id);
+        }
+    }
+
+    async fn append_manifest(&mut self, log_index: u64, state: Bytes, time_ms: u64) -> Result<()> {
+        let has_same_state = self.head.as_ref().is_some_and(|head| head.manifest.state == state);
+        if has_same_state && self.page.is_empty() && self.page_ids.is_empty() {
+            return Ok(());
+        }
+        let manifest = Manifest {
+            previous_hash: self.head.as_ref().map(|head| head.hash).unwrap_or_default(),
+            cluster_id: self.backup.control.get_cluster_id(),
+            log_index,
+            state,
+            complete_through_ms: time_ms,
+            page_ids: std::mem::take(&mut self.page_ids),
+            last_page: std::mem::take(&mut self.page),
+        };
+        let number = self.head.as_ref().map_or(0, |head| head.sequence_number) + 1;
+        let append = || self.repository.append_manifest(number, &manifest);
+        let hash = self.backup.retry_request(append).await.ok_or_else(|| {
+            BackupError::Unavailable(format!("another node has written manifest {number}"))
+        })?;
+        self.head = Some(Head::new(number, hash, manifest));
+        Ok(())
+    }
+}

@@ -1,0 +1,73 @@
+//! `hashfold cluster up --restore-from`.
+
+use super::credentials::has_credentials;
+use crate::client_commands::format_restore;
+use crate::founding_permit::PermitFile;
+use anyhow::{Result, ensure};
+use clap::Args;
+use hashfold_client::{Client, ClusterDirectory, api::BackupDestination};
+use hashfold_control::FoundingPermit;
+use std::path::Path;
+
+#[derive(Args)]
+pub struct RestoreArguments {
+    /// Start a new cluster from the backup at s3://BUCKET/PREFIX. DIR needs a copy of the old
+    /// credentials directory
+    #[arg(long, value_name = "URL")]
+    restore_from: Option<String>,
+    /// Fence the cluster that wrote the backup, and continue it. Otherwise the backup is only read
+    #[arg(long, requires = "restore_from")]
+    take_over: bool,
+}
+
+impl RestoreArguments {
+    /// An existing cluster is permitted, since its restore may have been interrupted.
+    pub fn check_directory(&self, directory: &ClusterDirectory, is_new: bool) -> Result<()> {
+        let Some(url) = &self.restore_from else { return Ok(()) };
+        BackupDestination::from_url(url)?;
+        let credentials = directory.get_credentials();
+        ensure!(
+            has_credentials(&credentials),
+            "--restore-from needs a copy of the old cluster's credentials in {}",
+            credentials.0.display()
+        );
+        ensure!(
+            is_new || !directory.is_running(),
+            "--restore-from needs a directory without a running cluster"
+        );
+        Ok(())
+    }
+
+    pub fn list_node_arguments(&self) -> Vec<String> {
+        let url = self.restore_from.iter().map(|url| format!("--restore-from={url}"));
+        url.chain(self.take_over.then(|| "--take-over".into())).collect()
+    }
+
+    /// Forgets the nodes that a failed restore has created without founding a cluster. A later
+    /// `cluster up` would otherwise found an empty one.
+    pub fn discard_unfounded_cluster(&self, path: &Path) -> Result<()> {
+        let directory = ClusterDirectory::open(path)?;
+        let permit = PermitFile::new(&directory.get_credentials());
+        if self.restore_from.is_some() && permit.is_valid() {
+            permit.revoke()?;
+            for node in &directory.nodes {
+                let path = directory.get_data_directory(node.index);
+                if path.exists() {
+                    std::fs::remove_dir_all(path)?;
+                }
+            }
+            std::fs::remove_file(path.join(ClusterDirectory::MANIFEST))?;
+        }
+        Ok(())
+    }
+
+    pub async fn report_restore(&self, path: &Path) -> Result<()> {
+        if self.restore_from.is_some() {
+            let client = Client::new(ClusterDirectory::open(path)?.get_client_options()?)?;
+            // The admin token may have been revoked, which does not fail the start.
+            let status = client.get_backup_status(false).await.unwrap_or_default();
+            status.restore.iter().for_each(|restore| eprintln!("{}", format_restore(restore)));
+        }
+        Ok(())
+    }
+}

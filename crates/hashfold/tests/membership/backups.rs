@@ -1,0 +1,306 @@
+//! Continuous backups to a bucket, and their restores.
+
+#[path = "backups/site_loss.rs"]
+mod site_loss;
+
+use crate::common::graph::GraphText;
+use crate::common::s3_server::{ACCESS_KEY_ID, Fault, S3Server, SECRET_ACCESS_KEY};
+use crate::common::{
+    Cluster, CommandOutput, Workspace, generate_bytes, get_count, get_text, run_command,
+    send_request, wait_until,
+};
+use serde_json::{Value, json};
+
+const URL: &str = "s3://data/backup";
+
+struct Bucket {
+    server: S3Server,
+    _workspace: Workspace,
+}
+
+impl Bucket {
+    fn start() -> Self {
+        let workspace = Workspace::create();
+        Self {
+            server: S3Server::start_conditional(&workspace.get_path("s3")),
+            _workspace: workspace,
+        }
+    }
+
+    fn list_variables(&self) -> Vec<(&str, &str)> {
+        vec![
+            ("HASHFOLD_BUCKET_ENDPOINTS", &self.server.endpoint),
+            ("AWS_ENDPOINT_URL_S3", &self.server.endpoint),
+            ("AWS_ACCESS_KEY_ID", ACCESS_KEY_ID),
+            ("AWS_SECRET_ACCESS_KEY", SECRET_ACCESS_KEY),
+        ]
+    }
+
+    fn start_cluster(&self, node_count: usize) -> Cluster {
+        Cluster::start_with(node_count, &["--slots", "1"], &self.list_variables())
+    }
+
+    fn run_command(&self, cluster: &Cluster, arguments: &[&str]) -> CommandOutput {
+        run_command(cluster.create_command(arguments).envs(self.list_variables()), b"")
+    }
+
+    /// `options` start with the URL.
+    fn restore_cluster(&self, source: &Cluster, node_count: usize, options: &[&str]) -> Cluster {
+        let (cluster, count) = (source.copy_credentials(), node_count.to_string());
+        let arguments = ["cluster", "up", "--slots", "1", "--nodes", &count, "--restore-from"];
+        cluster.launch_nodes(&[&arguments, options].concat(), &self.list_variables());
+        cluster
+    }
+
+    /// The bytes of the PUT requests since the last call.
+    fn take_uploaded_bytes(&self) -> u64 {
+        let requests = self.server.take_requests();
+        let lines = requests.iter().filter(|head| head.starts_with("PUT")).flat_map(|h| h.lines());
+        lines.filter_map(|line| line.strip_prefix("content-length: ")?.parse::<u64>().ok()).sum()
+    }
+
+    fn send_request(&self, route: &str, body: &[u8]) -> Vec<u8> {
+        let response = send_request(&self.server.endpoint, None, route, body);
+        assert!((200..300).contains(&response.status), "{route}: {}", response.status);
+        response.body
+    }
+}
+
+fn read_status(cluster: &Cluster) -> Value {
+    cluster.expect_success(&["backup", "status"]).get_last_record()
+}
+
+fn wait_until_current(cluster: &Cluster) {
+    wait_until("a current backup", || read_status(cluster)["is_current"] == true);
+}
+
+fn put_bytes(cluster: &Cluster, bytes: &[u8]) -> String {
+    cluster.workspace.write_file("upload", bytes);
+    get_text(&cluster.expect_success(&["put", "upload"]).get_last_record(), "hash").into()
+}
+
+fn write_echo_graph(cluster: &Cluster, text: &str) {
+    let mut graph = GraphText::new();
+    graph
+        .add_step("echo", &format!("echo {text}"), &[])
+        .write_file(&cluster.workspace, "echo.jsonl");
+}
+
+fn run_echo(cluster: &Cluster, text: &str) -> Value {
+    write_echo_graph(cluster, text);
+    cluster.expect_success(&["run", "echo.jsonl"]).find_record("echo")
+}
+
+fn lookup_result(cluster: &Cluster, output: &Value) -> Value {
+    let lookup = cluster.expect_success(&["lookup", get_text(output, "computation")]);
+    lookup.get_last_record()["result"].clone()
+}
+
+/// Runs a graph over 100 files, of which the first `changed_count` have other contents.
+fn run_night(cluster: &Cluster, changed_count: u64) -> CommandOutput {
+    let (mut graph, mut steps) = (GraphText::new(), Vec::new());
+    for index in 0..100 {
+        let (file, step) = (format!("day-{index}"), format!("checksum-{index}"));
+        let seed = index + if index < changed_count { 1000 } else { 0 };
+        cluster.workspace.write_file(&file, generate_bytes(200_000, seed));
+        graph.add_line(json!({"name": file, "file": file})).add_step(&step, "checksum", &[&file]);
+        steps.push(step);
+    }
+    graph
+        .add_reduction("total", "checksum", &steps, 10)
+        .write_file(&cluster.workspace, "night.jsonl");
+    cluster.expect_success(&["run", "night.jsonl"])
+}
+
+#[test]
+fn a_backup_is_incremental_and_restores_the_state_of_all_tenants_without_writing() {
+    let bucket = Bucket::start();
+    let source = bucket.start_cluster(5);
+    assert_eq!(read_status(&source)["is_current"], false);
+    let (token, revoked_token) =
+        (source.create_token("other", "admin"), source.create_token("revoked", "admin"));
+    let tokens = source.expect_success(&["token", "list"]).parse_records();
+    let revoked = tokens.iter().find(|record| record["tenant"] == "revoked").unwrap();
+    source.expect_success(&["token", "revoke", get_text(revoked, "id")]);
+    let (shared_bytes, deleted_hash) = (generate_bytes(3 << 20, 7), put_bytes(&source, b"deleted"));
+    let shared_hash = put_bytes(&source, &shared_bytes);
+    run_night(&source, 0);
+    bucket.run_command(&source, &["backup", "start", URL]).expect_status(0);
+    wait_until_current(&source);
+    let full_bytes = bucket.take_uploaded_bytes();
+    assert!((23_000_000..24_500_000).contains(&full_bytes), "{full_bytes}");
+
+    source.run_with_token(&token, &["put", "upload"]).expect_status(0);
+    source.expect_success(&["delete", &shared_hash, &deleted_hash]);
+    let night = run_night(&source, 2);
+    source.expect_success(&[
+        "ref",
+        "set",
+        "latest",
+        get_text(&night.find_record("total"), "result"),
+    ]);
+    // The next session has to find out from the bucket what it has.
+    source.kill_all_nodes();
+    source.launch_nodes(&["cluster", "up"], &bucket.list_variables());
+    wait_until_current(&source);
+    let changed_bytes = bucket.take_uploaded_bytes();
+    assert!((400_000..600_000).contains(&changed_bytes), "{changed_bytes}");
+    let commands: [&[&str]; 5] =
+        [&["usage"], &["ref", "list"], &["storage"], &["receipt-key"], &["token", "list"]];
+    let read_state =
+        |cluster: &Cluster| commands.map(|c| cluster.expect_success(c).parse_records());
+    let expected_state = read_state(&source);
+    source.kill_all_nodes();
+
+    bucket.server.take_requests();
+    let restored = bucket.restore_cluster(&source, 7, &[URL]);
+    assert_eq!(read_state(&restored), expected_state);
+    assert_eq!(read_status(&restored)["restore"]["lost_object_count"], 0);
+    assert_eq!(read_status(&restored)["url"], Value::Null);
+    restored.run_with_token(&revoked_token, &["usage"]).expect_status(2);
+    assert!(restored.run_with_token(&token, &["get", &shared_hash]).stdout == shared_bytes);
+    for hash in [&shared_hash, &deleted_hash] {
+        restored.run_command(&["get", hash]).expect_status(2);
+    }
+    let repeated = run_night(&restored, 2);
+    assert_eq!(repeated.find_record("total"), night.find_record("total"));
+    assert_eq!(get_count(&repeated.get_last_record(), "price"), 0);
+    let computation = get_text(&night.find_record("total"), "computation").to_owned();
+    restored.expect_success(&["verify", "--ancestry", &computation]);
+    // Only the changed steps are unpaid.
+    assert_eq!(get_count(&run_night(&restored, 3).get_last_record(), "execution_count"), 3);
+    let requests = bucket.server.take_requests();
+    assert!(requests.iter().all(|head| head.starts_with("GET")), "{requests:?}");
+}
+
+#[test]
+fn a_synchronous_backup_withholds_unsaved_results_and_a_take_over_fences_its_writer() {
+    let bucket = Bucket::start();
+    let source = bucket.start_cluster(3);
+    let start_outage = || {
+        let create_fault = || Fault::Respond("403 Forbidden", String::new(), String::new());
+        bucket.server.inject_faults(move |_| Some(create_fault()));
+    };
+    let expect_withheld_result = |text| {
+        write_echo_graph(&source, text);
+        let mut client = source.create_command(&["run", "echo.jsonl"]).spawn().unwrap();
+        let hashes = source.expect_success(&["hash", "echo.jsonl"]).find_record("echo");
+        let route = format!("GET /v1/computations/{}", get_text(&hashes, "computation"));
+        let token =
+            String::from_utf8(source.workspace.read_file("cluster/credentials/admin-token"));
+        let (endpoint, token) = (source.get_node(1).endpoint, token.unwrap());
+        wait_until("a withheld result", || {
+            let response = send_request(&endpoint, Some(token.trim()), &route, b"");
+            assert!(response.status != 200 || response.parse_json()["status"] == "not_found");
+            response.status == 503
+        });
+        assert!(client.try_wait().unwrap().is_none());
+        client.kill().and_then(|()| client.wait()).unwrap();
+    };
+    bucket.run_command(&source, &["backup", "start", URL]).expect_status(0);
+    start_outage();
+    let mut outputs = vec![run_echo(&source, "asynchronous")];
+    let status = read_status(&source);
+    assert!(
+        status["is_current"] == false && get_text(&status, "error").contains("403"),
+        "{status}"
+    );
+    bucket.server.inject_faults(|_| None);
+    bucket.run_command(&source, &["backup", "start", "--synchronous", URL]).expect_status(0);
+    start_outage();
+    expect_withheld_result("delayed");
+    bucket.server.inject_faults(|_| None);
+    outputs.push(run_echo(&source, "delayed"));
+
+    let successor = bucket.restore_cluster(&source, 3, &[URL, "--take-over"]);
+    expect_withheld_result("fenced");
+    wait_until("the fence", || read_status(&source)["error"].to_string().contains("taken it over"));
+    bucket
+        .run_command(&source, &["backup", "start", URL])
+        .expect_invalid_input(&["another cluster"]);
+    source.kill_all_nodes();
+    assert_eq!(read_status(&successor)["is_synchronous"], true);
+    outputs.push(run_echo(&successor, "successor"));
+    successor.kill_all_nodes();
+    let restored = bucket.restore_cluster(&successor, 1, &[URL]);
+    for (output, expected) in outputs.iter().zip(["asynchronous", "delayed", "successor"]) {
+        assert_eq!(lookup_result(&restored, output), output["result"]);
+        assert_eq!(restored.get_result(output), expected.as_bytes());
+    }
+}
+
+#[test]
+fn a_backup_that_lacks_records_is_not_current_and_a_damaged_one_is_refused() {
+    let bucket = Bucket::start();
+    let source = bucket.start_cluster(7);
+    let blobs = Vec::from_iter((0..200).map(|seed| generate_bytes(100, seed)));
+    for (index, bytes) in blobs.iter().enumerate() {
+        source.workspace.write_file(&format!("tree/{index}"), bytes);
+    }
+    let tree = source.expect_success(&["put", "tree"]).get_last_record();
+    source.kill_nodes(&[1, 3, 5]);
+    let status = bucket.run_command(&source, &["backup", "start", URL]).get_last_record();
+    assert_eq!(status["is_current"], false, "{status}");
+    let expect_refusal = |cluster: Cluster, expected: &str| {
+        let arguments = ["cluster", "up", "--nodes", "1", "--restore-from", URL];
+        let output = bucket.run_command(&cluster, &arguments);
+        cluster.run_command(&["cluster", "down"]);
+        output.expect_invalid_input(&[expected]);
+        cluster
+    };
+    expect_refusal(source.copy_credentials(), "holds no complete backup");
+    source.start_node(3, &bucket.list_variables());
+    wait_until_current(&source);
+    run_echo(&source, "second manifest");
+    wait_until_current(&source);
+    let manifest_path = "/data/backup/manifests/000000000001";
+    let manifest = bucket.send_request(&format!("GET {manifest_path}"), b"");
+    bucket.send_request(&format!("DELETE {manifest_path}"), b"");
+    wait_until("an error that names the first manifest", || {
+        let status = read_status(&source);
+        assert_eq!(status["is_current"], false, "{status}");
+        status["error"].to_string().contains("000000000001 is missing")
+    });
+    source.kill_all_nodes();
+    bucket.send_request(&format!("PUT {manifest_path}"), &manifest);
+
+    let other_cluster = source.copy_credentials();
+    let credentials_path = other_cluster.workspace.get_path("cluster/credentials");
+    std::fs::remove_dir_all(&credentials_path).unwrap();
+    let other_cluster = expect_refusal(other_cluster, "a copy of the old cluster's credentials");
+    other_cluster.expect_success(&["cluster", "create-credentials", "cluster/credentials"]);
+    expect_refusal(other_cluster, "another ca-key.pem");
+    let listing = String::from_utf8(bucket.send_request("GET /data?prefix=backup/objects/", b""));
+    let listing = listing.unwrap();
+    let object_key = listing.split_once("<Key>").unwrap().1.split_once('<').unwrap().0;
+    let mut interrupted = None;
+    for key in ["backup/manifests/000000000001", object_key] {
+        let bytes = bucket.send_request(&format!("GET /data/{key}"), b"");
+        bucket.send_request(&format!("DELETE /data/{key}"), b"");
+        expect_refusal(source.copy_credentials(), "is missing");
+        bucket.send_request(&format!("PUT /data/{key}"), &bytes[1..]);
+        interrupted = Some(expect_refusal(source.copy_credentials(), "is damaged"));
+        bucket.send_request(&format!("PUT /data/{key}"), &bytes);
+    }
+    // The last attempt has founded a cluster, which must not serve before it is loaded.
+    let restored = interrupted.unwrap();
+    restored.run_command(&["cluster", "up"]).expect_invalid_input(&["pass --restore-from again"]);
+    restored.launch_nodes(&["cluster", "up", "--restore-from", URL], &bucket.list_variables());
+    restored.expect_success(&["get", get_text(&tree, "hash"), "-o", "tree"]);
+    for (index, bytes) in blobs.iter().enumerate() {
+        assert_eq!(restored.workspace.read_file(&format!("tree/{index}")), *bytes);
+    }
+}
+
+#[test]
+fn a_server_that_ignores_conditional_writes_is_refused() {
+    let workspace = Workspace::create();
+    workspace.write_file("s3/data/file", "");
+    let bucket =
+        Bucket { server: S3Server::start(&workspace.get_path("s3")), _workspace: workspace };
+    let cluster = bucket.start_cluster(1);
+    for (url, expected) in [(URL, "If-None-Match"), ("data/backup", "expected s3://")] {
+        bucket.run_command(&cluster, &["backup", "start", url]).expect_invalid_input(&[expected]);
+    }
+    assert_eq!(read_status(&cluster)["url"], Value::Null);
+}

@@ -1,0 +1,129 @@
+//! Loads the jobs that are shared with a tenant, and caches what they contain.
+
+use super::{Description, Storage};
+use crate::types::{JobError, list_outputs};
+use hashfold_control::{Command, ControlError, JobEntry, Rejection, Share, ShareCommand, Shares};
+use hashfold_model::{Hash, JobId, Map, Set, StepIndex, TenantId};
+use parking_lot::Mutex;
+use std::sync::Arc;
+
+/// What every share of one finished job gives access to.
+pub(crate) struct SharedJob {
+    pub entry: JobEntry,
+    /// The outputs that have a result, and the steps that they demand. The owner has paid for these,
+    /// and would pay for the evaluation of any other.
+    pub steps: Set<Hash>,
+    pub objects: tokio::sync::Mutex<SharedObjects>,
+}
+
+/// The job's inputs, the results of its steps that its owner has, and all that those reach.
+#[derive(Default)]
+pub(crate) struct SharedObjects {
+    pub hashes: Set<Hash>,
+    /// `hashes` is complete while the owner has this many jobs, since only a job adds a result.
+    pub job_count: Option<u64>,
+}
+
+pub(crate) type SharedJobCache = Mutex<Map<JobId, Arc<SharedJob>>>;
+
+impl SharedJob {
+    pub fn get_owner(&self) -> TenantId {
+        self.entry.spec.tenant
+    }
+}
+
+impl Storage {
+    /// Needs no barrier, since a new share is confirmed only once it has reached every ready node.
+    pub(crate) fn has_received_shares(&self, recipient: TenantId) -> bool {
+        self.control.get_shares().iterate_received(recipient).next().is_some()
+    }
+
+    /// A share that `tenant` gives or receives, and that has expired by this node's clock.
+    pub(crate) fn find_expired_share(&self, shares: &Shares, tenant: TenantId) -> Option<Share> {
+        let mut shares = shares.iterate_owned(tenant).chain(shares.iterate_received(tenant));
+        let now_ms = self.read_clock_ms();
+        shares.find(|share| !share.is_active(now_ms))
+    }
+
+    /// First removes the tenant's expired shares. The nodes' clocks differ, so only a log entry keeps
+    /// another node from granting what this one has refused.
+    pub async fn read_current_shares(&self, tenant: TenantId) -> Result<Arc<Shares>, JobError> {
+        self.control.wait_for_read_barrier().await?;
+        loop {
+            let shares = self.control.get_shares();
+            let Some(Share { owner, job, recipient, .. }) =
+                self.find_expired_share(&shares, tenant)
+            else {
+                return Ok(shares);
+            };
+            let command =
+                ShareCommand::Remove { job, recipient, revision: shares.get_revision(owner) };
+            match self.control.propose(Command::Share(owner, command)).await {
+                Err(ControlError::Rejected(Rejection::StaleShares)) => {}
+                result => _ = result?,
+            }
+        }
+    }
+
+    /// The jobs that are shared with `recipient` now.
+    pub async fn list_shared_entries(
+        &self,
+        recipient: TenantId,
+    ) -> Result<Vec<JobEntry>, JobError> {
+        if !self.has_received_shares(recipient) {
+            return Ok(Vec::new());
+        }
+        let (shares, mut entries) = (self.read_current_shares(recipient).await?, Vec::new());
+        for share in shares.iterate_received(recipient) {
+            entries.extend(self.control.get_job(share.job)?);
+        }
+        Ok(entries)
+    }
+
+    /// Like [`Self::list_shared_entries`], without the jobs whose descriptions or reports are lost.
+    pub(crate) async fn load_shared_jobs(
+        &self,
+        recipient: TenantId,
+    ) -> Result<Vec<Arc<SharedJob>>, JobError> {
+        let mut jobs = Vec::new();
+        for entry in self.list_shared_entries(recipient).await? {
+            let cached = self.shared_jobs.lock().get(&entry.id).cloned();
+            match cached {
+                Some(job) => jobs.push(job),
+                None => match self.load_shared_job(entry).await {
+                    Err(JobError::Lost(_) | JobError::Released(_)) => {}
+                    job => jobs.push(job?),
+                },
+            }
+        }
+        Ok(jobs)
+    }
+
+    async fn load_shared_job(&self, entry: JobEntry) -> Result<Arc<SharedJob>, JobError> {
+        let Description { graph, hashes } = self.load_job_description(&entry).await?;
+        let answers = self.load_stored_report(&entry).await?.outputs;
+        let steps = self.run_in_place(hashes.len(), || {
+            let answered = answers.iter().filter(|answer| answer.get_result().is_some());
+            let mut steps: Set<Hash> = answered.map(|answer| answer.computation).collect();
+            let mut is_shared = vec![false; hashes.len()];
+            for output in list_outputs(&graph) {
+                is_shared[output as usize] = steps.contains(&hashes[output as usize]);
+            }
+            for index in (0..hashes.len()).rev() {
+                if is_shared[index] {
+                    steps.insert(hashes[index]);
+                    let inputs = graph.iterate_demands(index as StepIndex);
+                    inputs.for_each(|input| is_shared[input as usize] = true);
+                }
+            }
+            steps
+        });
+        let job = Arc::new(SharedJob { entry, steps, objects: Default::default() });
+        Ok(self.shared_jobs.lock().entry(job.entry.id).or_insert(job).clone())
+    }
+
+    pub(crate) fn evict_unshared_jobs(&self) {
+        let shares = self.control.get_shares();
+        self.shared_jobs.lock().retain(|id, job| shares.is_shared(job.get_owner(), *id));
+    }
+}

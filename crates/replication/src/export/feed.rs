@@ -1,0 +1,136 @@
+//! Exports a node's records: first a scan of its tables, and then a feed of what it has written since
+//! the scan began. The feed has the values, so it also shows a record that was handed off since.
+
+use super::ExportedRecord;
+use crate::Replication;
+use crate::records::TableId;
+use crate::state::{State, log_storage_error};
+use bytes::Bytes;
+use hashfold_model::Hash;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
+
+const PAGE_RECORD_COUNT: usize = 8192;
+/// A longer feed is discarded, and its reader scans again.
+const MAX_FEED_BYTES: usize = 128 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ExportCursor {
+    /// Replaces the node's feed with an empty one.
+    Start,
+    Scan {
+        table: TableId,
+        start: Hash,
+    },
+    /// Also discards the entries before `offset`.
+    Feed {
+        offset: u64,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ExportPage {
+    pub records: Vec<ExportedRecord>,
+    /// `Start` if the node has no feed with the requested ID.
+    pub next_cursor: ExportCursor,
+    /// The offset after the feed's last entry.
+    pub end_offset: u64,
+    /// No table lacks records that it had acknowledged.
+    pub is_intact: bool,
+}
+
+#[derive(Default)]
+struct Feed {
+    id: u64,
+    first_offset: u64,
+    size_bytes: usize,
+    records: VecDeque<ExportedRecord>,
+}
+
+/// `None` unless a backup reads it.
+#[derive(Default)]
+pub struct RecordFeed(Mutex<Option<Feed>>);
+
+fn measure_entry(record: &ExportedRecord) -> usize {
+    size_of::<ExportedRecord>() + record.value.len()
+}
+
+impl State {
+    /// Must follow each write of `keys`, and precede its acknowledgement. A feed that starts after this
+    /// call therefore has the records in its scan.
+    pub fn append_to_feed(&self, table: TableId, keys: &[Hash]) {
+        if self.feed.0.lock().is_none() {
+            return;
+        }
+        let mut records = Vec::with_capacity(keys.len());
+        let result = self.get_table(table).table.read_batch(keys, |index, value| {
+            let value = value.map(Bytes::copy_from_slice);
+            records.extend(value.map(|value| ExportedRecord { table, key: keys[index], value }));
+        });
+        let mut slot = self.feed.0.lock();
+        let Some(feed) = slot.as_mut() else { return };
+        feed.size_bytes += records.iter().map(measure_entry).sum::<usize>();
+        feed.records.extend(records);
+        if log_storage_error(result).is_none() || feed.size_bytes > MAX_FEED_BYTES {
+            *slot = None;
+        }
+    }
+
+    fn read_export_page(&self, feed_id: u64, cursor: ExportCursor) -> Option<ExportPage> {
+        let is_intact = || {
+            let tables = [&self.step_table, &self.object_table];
+            !tables.iter().any(|replica| replica.table.has_lost_data())
+        };
+        let was_intact = is_intact();
+        let mut slot = self.feed.0.lock();
+        if cursor == ExportCursor::Start {
+            *slot = Some(Feed { id: feed_id, ..Feed::default() });
+        }
+        let Some(feed) = slot.as_mut().filter(|feed| feed.id == feed_id) else {
+            let (records, next_cursor) = (Vec::new(), ExportCursor::Start);
+            return Some(ExportPage { records, next_cursor, end_offset: 0, is_intact: false });
+        };
+        let end_offset = feed.first_offset + feed.records.len() as u64;
+        let create_scan = |table| ExportCursor::Scan { table, start: Hash::default() };
+        let (records, next_cursor) = match cursor {
+            ExportCursor::Start => (Vec::new(), create_scan(TableId::Objects)),
+            ExportCursor::Scan { table, start } => {
+                drop(slot);
+                let page = self.get_table(table).table.scan(start, PAGE_RECORD_COUNT);
+                let page = log_storage_error(page)?;
+                let last_entry = page.get(PAGE_RECORD_COUNT - 1);
+                let next_cursor = match last_entry.and_then(|(key, _)| key.get_successor()) {
+                    Some(start) => ExportCursor::Scan { table, start },
+                    None if table == TableId::Objects => create_scan(TableId::Steps),
+                    None => ExportCursor::Feed { offset: 0 },
+                };
+                let convert_entry = |(key, value)| ExportedRecord { table, key, value };
+                (page.into_iter().map(convert_entry).collect(), next_cursor)
+            }
+            ExportCursor::Feed { offset } => {
+                (feed.first_offset..=end_offset).contains(&offset).then_some(())?;
+                for record in feed.records.drain(..(offset - feed.first_offset) as usize) {
+                    feed.size_bytes -= measure_entry(&record);
+                }
+                feed.first_offset = offset;
+                let records = Vec::from_iter(feed.records.iter().take(PAGE_RECORD_COUNT).cloned());
+                let offset = offset + records.len() as u64;
+                (records, ExportCursor::Feed { offset })
+            }
+        };
+        Some(ExportPage { records, next_cursor, end_offset, is_intact: was_intact && is_intact() })
+    }
+}
+
+impl Replication {
+    /// `None` if this node is no replica, or cannot read its tables.
+    pub async fn export_records(&self, feed_id: u64, cursor: ExportCursor) -> Option<ExportPage> {
+        self.state.is_voter().then_some(())?;
+        self.state.run_blocking(move |state| state.read_export_page(feed_id, cursor)).await
+    }
+
+    pub fn discard_record_feed(&self) {
+        *self.state.feed.0.lock() = None;
+    }
+}

@@ -1,0 +1,1 @@
+"""Adapts xarray and other libraries where they assume NumPy or Dask arrays."""

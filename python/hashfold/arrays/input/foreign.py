@@ -1,0 +1,42 @@
+"""Support for the formats whose metadata an optional package reads."""
+
+import contextlib
+import importlib
+import os
+import shutil
+import tempfile
+from collections.abc import Iterator, Mapping
+from typing import Any
+
+import xarray as xr
+
+from hashfold.arrays.expressions.storage import StoredFile
+from hashfold.arrays.input.versions import open_version
+from hashfold.errors import UnsupportedFormatError
+
+
+def import_reader(module_name: str, file: StoredFile, extra: str) -> Any:
+    try:
+        return importlib.import_module(module_name)
+    except ImportError as error:
+        raise UnsupportedFormatError(
+            f"{file.path} needs {module_name}; run `pip install hashfold[{extra}]` ({error})"
+        ) from error
+
+
+@contextlib.contextmanager
+def open_local_copy(file: StoredFile) -> Iterator[str]:
+    """Yields the path of a local file, or of a temporary copy of another."""
+    with open_version(file) as stream:
+        if file.file_system is None:
+            yield file.path
+            return
+        with tempfile.NamedTemporaryFile(suffix=os.path.splitext(file.path)[1]) as copy:
+            shutil.copyfileobj(stream, copy)
+            copy.flush()
+            yield copy.name
+
+
+def read_variable(file: StoredFile, name: str, options: Mapping[str, Any]) -> Any:
+    with open_local_copy(file) as path, xr.open_dataset(path, **options) as dataset:
+        return dataset[name].to_numpy()

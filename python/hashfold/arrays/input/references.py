@@ -1,0 +1,92 @@
+"""Presents kerchunk's references as a Zarr store, whose chunks are ranges of the original files."""
+
+import base64
+import json
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+from typing import Any
+
+from fsspec.implementations import reference
+
+from hashfold import _native
+from hashfold.arrays.expressions.storage import Chunk, StoredFile
+from hashfold.arrays.input.file_systems import NodeFileSystem
+from hashfold.arrays.input.listing import LOCAL_FILE_SYSTEM, Matcher, convert_read_errors
+from hashfold.arrays.input.versions import read_version
+from hashfold.errors import InvalidInputError
+
+ROOT_PATH = "references"
+
+
+class ReferenceFileSystem(NodeFileSystem):
+    """All files have the same `version`, which is the hash of the references."""
+
+    protocol = "kerchunk"
+
+    def __init__(self, file: StoredFile, storage_options: Mapping[str, Any]) -> None:
+        super().__init__()
+        contents = read_version(file)
+        self._version = _native.hash_blob(contents)
+        # This only expands the templates, and reads no file.
+        expander = reference.ReferenceFileSystem(
+            json.loads(contents), fs=LOCAL_FILE_SYSTEM, skip_instance_cache=True
+        )
+        self._references = {f"{ROOT_PATH}/{key}": item for key, item in expander.references.items()}
+        self._directories: dict[str, dict[str, None]] = {}
+        for path in self._references:
+            while (parts := path.rpartition("/"))[0]:
+                path = parts[0]
+                self._directories.setdefault(path, {})[parts[2]] = None
+        self._matcher = Matcher([], storage_options)
+        self._targets: dict[str, StoredFile] = {}
+
+    def _find_target(self, url: str) -> StoredFile:
+        if url not in self._targets:
+            with convert_read_errors():
+                files = [match.file for match in self._matcher.find_matches(url)]
+            if len(files) != 1 or files[0] is None:
+                raise InvalidInputError(f"the reference {url!r} does not name one file")
+            self._targets[url] = files[0]
+        return self._targets[url]
+
+    def locate_chunk(self, file: StoredFile) -> Chunk:
+        """In the original file, unless the references include the contents."""
+        if not isinstance(entry := self._references[file.path], list | tuple):
+            return Chunk(file, 0, file.size)
+        target = self._find_target(entry[0])
+        offset, size = entry[1:] or (0, target.size)
+        if not 0 <= offset <= offset + size <= target.size:
+            raise InvalidInputError(f"the reference {entry} exceeds the file's {target.size} bytes")
+        return Chunk(target, offset, size)
+
+    def _decode_contents(self, path: str) -> bytes:
+        entry = self._references[path]
+        text = json.dumps(entry) if isinstance(entry, dict) else entry
+        contents: bytes = text.encode() if isinstance(text, str) else text
+        return base64.b64decode(contents[7:]) if contents.startswith(b"base64:") else contents
+
+    def find_entry(self, path: str) -> StoredFile | None:
+        if path in self._directories:
+            return None
+        if (entry := self._references.get(path)) is None:
+            raise FileNotFoundError(self.unstrip_protocol(path))
+        if isinstance(entry, list | tuple):
+            size = entry[2] if entry[1:] else self._find_target(entry[0]).size
+        else:
+            size = len(self._decode_contents(path))
+        return StoredFile(path, size, self._version, self)
+
+    def scan_directory(self, path: str, prefix: str = "") -> dict[str, StoredFile | None]:
+        names = (name for name in self._directories.get(path, ()) if name.startswith(prefix))
+        return {name: self.find_entry(f"{path}/{name}") for name in names}
+
+    def read_range(self, file: StoredFile, start: int, end: int) -> bytes:
+        target, offset, _, _ = self.locate_chunk(file)
+        if target is file:
+            return self._decode_contents(file.path)[start:end]
+        assert isinstance(target, StoredFile)
+        return read_version(target, offset + start, offset + end)
+
+    def get(self, paths: Sequence[str], local_paths: Sequence[str]) -> None:
+        for path, local_path in zip(paths, local_paths, strict=True):
+            Path(local_path).write_bytes(self.cat_file(path))

@@ -1,0 +1,1 @@
+"""NumPy's functions on lazy arrays. Importing a module registers its functions."""

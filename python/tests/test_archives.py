@@ -1,0 +1,228 @@
+"""Each format's values are those of its reference reader."""
+
+import json
+from pathlib import Path
+from typing import Any
+
+import hashfold
+import numcodecs
+import numpy as np
+import pandas as pd
+import pytest
+import xarray as xr
+from hashfold.arrays.array import LazyArray
+from support import create_dataset
+
+pytestmark = [pytest.mark.usefixtures("cluster"), pytest.mark.filterwarnings("ignore")]
+
+
+def assert_same_dataset(actual: xr.Dataset, expected: xr.Dataset, tolerance: float = 0) -> None:
+    for name, variable in expected.items():
+        assert isinstance(actual[name].data, LazyArray) and actual[name].dtype == variable.dtype
+    xr.testing.assert_allclose(actual.compute(), expected, rtol=0, atol=tolerance)
+
+
+def list_source_files(dataset: xr.Dataset) -> set[str]:
+    return {Path(path).name for path in hashfold.build_graph(dataset)._file_versions}
+
+
+FILTERS = [
+    ("i4", [numcodecs.Delta("i4")]),
+    ("i8", [numcodecs.Delta("i8", "i2"), numcodecs.Shuffle(2)]),
+    ("f4", [numcodecs.Quantize(2, "f4"), numcodecs.Delta("f4")]),
+    ("f8", [numcodecs.Quantize(1, "f8"), numcodecs.AsType("f4", "f8")]),
+    ("f4", [numcodecs.FixedScaleOffset(250, 30, "f4", "u2"), numcodecs.Delta("u2")]),
+    ("i2", [numcodecs.AsType("f8", "i2")]),
+    ("?", [numcodecs.PackBits()]),
+]
+
+
+@pytest.mark.parametrize(("dtype", "filters"), FILTERS)
+@pytest.mark.parametrize("zarr_format", [2, 3])
+def test_zarr_filters_agree_with_zarr(
+    tmp_path: Path, dtype: str, filters: list[Any], zarr_format: int
+) -> None:
+    import zarr
+    from zarr.codecs import numcodecs as wrappers
+
+    values = create_dataset(20).tas.fillna(280).values
+    values = values > 288 if dtype == "?" else values.astype(dtype)
+    options: dict[str, Any] = {"attributes": {"_ARRAY_DIMENSIONS": ["t", "y", "x"]}}
+    if zarr_format == 3:
+        configurations = [(type(item).__name__, item.get_config()) for item in filters]
+        filters = [getattr(wrappers, n)(**item) for n, item in configurations if n != "Shuffle"]
+        options = {"dimension_names": ["t", "y", "x"]}
+    group = zarr.open_group(tmp_path / "store", mode="w", zarr_format=zarr_format)  # type: ignore[arg-type]
+    array = group.create_array(
+        "field", shape=values.shape, dtype=dtype, chunks=(7, 5, 9), filters=filters, **options
+    )
+    array[...] = values
+    actual = hashfold.open_dataset(tmp_path / "store", mask_and_scale=False).field
+    np.testing.assert_array_equal(actual.values, array[...], strict=True)
+
+
+@pytest.mark.parametrize(
+    "packing", ["simple", "complex", "complex_spatial_differencing", "ccsds", "jpeg"]
+)
+def test_grib_agrees_with_cfgrib(tmp_path: Path, packing: str) -> None:
+    import eccodes
+
+    path, fields = tmp_path / "era5.grib2", create_dataset(6, (31, 16)).tas.values.astype("f8")
+    fields[1], fields[2] = np.nan_to_num(fields[1], nan=280), 273.5
+    with path.open("wb") as file:
+        for index, field in enumerate(fields[:5]):
+            message = eccodes.codes_grib_new_from_samples("regular_ll_pl_grib2")
+            keys = {"dataDate": 20200101 + index // 2, "level": 500 + index % 2, "bitmapPresent": 1}
+            keys |= {"bitsPerValue": 16, "decimalScaleFactor": index % 3}
+            eccodes.codes_set_key_vals(
+                message, keys | {"alternativeRowScanning": int(packing == "ccsds")}
+            )
+            eccodes.codes_set(message, "packingType", f"grid_{packing}")
+            eccodes.codes_set_values(message, np.nan_to_num(field, nan=9999).ravel())
+            eccodes.codes_write(message, file)
+            eccodes.codes_release(message)
+    expected = xr.open_dataset(path, engine="cfgrib", indexpath="")
+    for _ in ("parsed", "cached"):
+        assert_same_dataset(hashfold.open_dataset(path), expected, 1e-4)
+    assert list_source_files(hashfold.open_dataset(path)) == {
+        item.name for item in tmp_path.iterdir()
+    }
+    undecoded = xr.open_dataset(path, engine="cfgrib", indexpath="", decode_cf=False)
+    actual = hashfold.open_dataset(path, decode_cf=False).compute()
+    xr.testing.assert_allclose(actual, undecoded, rtol=0, atol=1e-4)
+    options = {"filter_by_keys": {"level": 501}}
+    assert hashfold.open_dataset(path, backend_kwargs=options).t.shape == (2, 31, 16)
+
+
+@pytest.mark.parametrize("encoding", ["PNG", "COMPLEX_PACKING"])
+def test_grib_of_another_writer_agrees_with_its_reader(tmp_path: Path, encoding: str) -> None:
+    """The ecCodes on PyPI cannot write PNG, and GDAL marks missing values without a bitmap."""
+    import rasterio
+
+    values = np.nan_to_num(create_dataset(1, (31, 16)).tas.values, nan=9999)
+    profile = {"driver": "GRIB", "count": 1, "height": 31, "width": 16, "crs": "EPSG:4326"}
+    profile |= {"dtype": "float32", "transform": rasterio.Affine(0.5, 0, 10, 0, -0.5, 50)}
+    profile |= {"data_encoding": encoding, "decimal_scale_factor": 2}
+    nodata, path = None if encoding == "PNG" else 9999, tmp_path / "field.grib2"
+    with rasterio.open(path, "w", nodata=nodata, **profile) as image:
+        image.write(values)
+    with rasterio.open(path) as image:
+        expected = image.read(1, masked=True).filled(np.nan)
+    [actual] = hashfold.open_dataset(path).values()
+    np.testing.assert_allclose(actual.sortby("latitude", ascending=False).values, expected, 1e-6)
+
+
+TILES = {"tiled": True, "blockxsize": 16, "blockysize": 32}
+TIFF_LAYOUTS: list[tuple[str, dict[str, Any]]] = [
+    ("uint16", {"compress": "deflate", "predictor": 2, "nodata": 288, **TILES}),
+    ("int16", {"compress": "lzw", "blockysize": 7, "interleave": "band", "predictor": 2}),
+    ("float32", {"compress": "zstd", "predictor": 3, "blockysize": 7, "nodata": np.nan}),
+    ("float64", {"compress": "lzw", "predictor": 3, "nodata": -9999, "sparse_ok": True, **TILES}),
+    ("float32", {"blockysize": 9, "endianness": "big", "bigtiff": "yes", "nodata": -9999}),
+    ("uint8", {"photometric": "rgb", "alpha": "yes", "compress": "lzw"}),
+    ("int32", {"driver": "COG", "nodata": 0}),
+    ("float32", {"nbits": 16, "nodata": 0}),
+]
+
+
+@pytest.mark.parametrize(("dtype", "options"), TIFF_LAYOUTS)
+def test_geotiff_agrees_with_rioxarray(tmp_path: Path, dtype: str, options: dict[str, Any]) -> None:
+    import rasterio
+
+    values = create_dataset(4, (45, 37)).tas.values.copy()
+    values[:, :32, :16] = np.nan
+    values = np.nan_to_num(values, nan=options.get("nodata", 0)).astype(
+        "i4" if "int" in dtype else "f4"
+    )
+    profile = {"driver": "GTiff", "count": 4, "height": 45, "width": 37, "crs": "EPSG:4326"}
+    transform, path = rasterio.Affine(0.5, 0, 10, 0, -0.5, 50), tmp_path / "scene.tif"
+    with rasterio.open(path, "w", dtype=dtype, transform=transform, **profile | options) as image:
+        image.write(values.astype(dtype))
+        if "int16" in dtype:
+            image.scales, image.offsets = (0.1, 1, 2, 3), (5, 0, 0, 1)
+    for is_decoded in (True, False):
+        expected = xr.open_dataset(path, engine="rasterio", mask_and_scale=is_decoded)
+        actual = hashfold.open_dataset(path, mask_and_scale=is_decoded)
+        assert_same_dataset(actual, expected)
+        assert actual.band_data.rio.crs == expected.band_data.rio.crs
+
+
+def test_lossy_geotiff_is_refused(tmp_path: Path) -> None:
+    import rasterio
+
+    profile = {"driver": "GTiff", "count": 1, "height": 16, "width": 16, "compress": "jpeg"}
+    with rasterio.open(tmp_path / "scene.tif", "w", dtype="uint8", **profile) as image:
+        image.write(np.ones((1, 16, 16), "u1"))
+    with pytest.raises(hashfold.UnsupportedFormatError, match="JPEG"):
+        hashfold.open_dataset(tmp_path / "scene.tif")
+
+
+def test_references_read_the_original_files(tmp_path: Path) -> None:
+    import kerchunk.combine
+    import kerchunk.hdf
+
+    dataset, parts = create_dataset(20), []
+    # kerchunk includes these small chunks in the references.
+    dataset.tas[:5] = 280
+    encoding = {"tas": {"chunksizes": (5, 6, 20), "zlib": True, "shuffle": True}}
+    for start in (0, 10):
+        path = tmp_path / f"{start}.nc"
+        dataset.isel(time=slice(start, start + 10)).to_netcdf(path, encoding=encoding)
+        parts.append(kerchunk.hdf.SingleHdf5ToZarr(str(path)).translate())
+    combiner = kerchunk.combine.MultiZarrToZarr(
+        parts, concat_dims="time", coo_map={"time": "cf:time"}, identical_dims=["lat", "lon"]
+    )
+    (tmp_path / "references.json").write_text(json.dumps(combiner.translate()))
+    actual = hashfold.open_dataset(tmp_path / "references.json")
+    assert_same_dataset(
+        actual, xr.open_dataset(str(tmp_path / "references.json"), engine="kerchunk")
+    )
+    np.testing.assert_array_equal(actual.tas.values, dataset.tas)
+    assert list_source_files(actual) == {"0.nc", "10.nc"}
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {},
+        {"compression": "zstd", "data_page_version": "2.0", "data_page_size": 100},
+        {"compression": "gzip", "use_dictionary": False},
+        {"compression": None, "use_byte_stream_split": ["t"], "use_dictionary": ["station"]},
+    ],
+)
+def test_parquet_agrees_with_pandas(tmp_path: Path, options: dict[str, Any]) -> None:
+    values = create_dataset(9).tas.values.ravel()
+    numbers = np.random.default_rng(0).integers(-20, 20, len(values)) * 3
+    table = pd.DataFrame({"t": values, "station": numbers, "name": numbers.astype(str)})
+    table = table.assign(flags=numbers.astype("u4"), is_land=numbers > 0, code=numbers.astype("i1"))
+    table["count"] = table.station.astype("Int64").where(numbers > 0)
+    table.to_parquet(tmp_path / "stations.parquet", row_group_size=400, **options)
+    actual = hashfold.open_dataset(tmp_path / "stations.parquet")
+    expected = table.astype({"count": "f8"}).to_xarray().drop_vars("index").set_coords("name")
+    assert_same_dataset(actual.drop_vars("name"), expected.drop_vars("name"))
+    assert actual.name.values.tolist() == table.name.tolist()
+    means = actual.groupby("station").mean().t
+    xr.testing.assert_allclose(means.compute(), table.groupby("station").t.mean().to_xarray())
+
+
+@pytest.mark.parametrize("write_statistics", [True, False])
+def test_parquet_nulls_stay_missing(tmp_path: Path, write_statistics: bool) -> None:
+    path = tmp_path / "stations.parquet"
+    table = pd.DataFrame({"source": [{"code": 7}] * 4, "source.code": [0.5, 1.5, 2.5, 3.5]})
+    table["region"] = pd.Categorical(["north", None, "south", "north"])
+    table["is_land"] = pd.array([False, True, None, False], "boolean")
+    table["depth"], table["code"] = pd.array([1, 2, 3, None], "Int16"), np.arange(4, dtype="i2")
+    table.to_parquet(path, row_group_size=2, write_statistics=write_statistics)
+    actual = hashfold.open_dataset(path)
+    assert actual.region.fillna("none").values.tolist() == ["north", "none", "south", "north"]
+    expected = table.astype({"is_land": "f8", "depth": "f8"})
+    for name in ("source.code", "is_land", "depth", "code"):
+        np.testing.assert_array_equal(actual[name].values, expected[name].to_numpy(), strict=True)
+
+
+def test_partitioned_parquet_is_refused_with_a_pattern_that_opens(tmp_path: Path) -> None:
+    pd.DataFrame({"year": [1, 1, 2], "t": [1.0, 2, 3]}).to_parquet(tmp_path, partition_cols="year")
+    with pytest.raises(hashfold.InvalidInputError, match="Hive-partitioned Parquet"):
+        hashfold.open_dataset(tmp_path)
+    table = hashfold.open_dataset(tmp_path / "**/*.parquet", concat_dim="index")
+    assert table.t.values.tolist() == [1, 2, 3]

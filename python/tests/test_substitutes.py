@@ -1,0 +1,58 @@
+"""The sandbox's substitutes behave like the compiled packages."""
+
+import datetime
+from typing import Any
+
+import cftime
+import numba
+import numpy as np
+import pytest
+from hashfold.functions.substitutes import cftime as plain_cftime
+from hashfold.functions.substitutes import numba as plain_numba
+
+ATTRIBUTES = (*plain_cftime.FIELDS, "calendar", "dayofwk", "dayofyr", "daysinmonth")
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("calendar", plain_cftime.DATE_TYPES)
+def test_dates_agree_with_cftime(calendar: str) -> None:
+    def describe_dates(module: Any) -> list[Any]:
+        generator, units = np.random.default_rng(0), "days since 1582-09-25 06:00:00"
+        numbers = np.append(np.arange(400.0), generator.integers(-5_000_000, 5_000_000, 600) / 8)
+        dates = module.num2date(numbers, units, calendar)
+        facts = [module.date2num(dates, "hours since 2000-01-01", calendar).tolist()]
+        for date in dates:
+            later = date + datetime.timedelta(days=40, microseconds=1)
+            facts += [getattr(item, name) for item in (date, later) for name in ATTRIBUTES]
+            facts += [repr(date), str(later), date.strftime("%Y-%m-%d %H %b"), date - dates[0]]
+            facts += [date < dates[500], str(date.replace(month=1, day=2)), date.toordinal()]
+        return facts
+
+    assert describe_dates(plain_cftime) == describe_dates(cftime)
+
+
+def test_decorators_agree_with_numba() -> None:
+    def apply_decorators(module: Any) -> list[Any]:
+        @module.guvectorize([(module.float32[:], module.float32, module.float32[:])], "(n),()->()")  # type: ignore[untyped-decorator]
+        def count_above(values: Any, limit: Any, result: Any) -> None:
+            result[0] = (values > limit).sum()
+
+        values = np.arange(12, dtype="f4").reshape(3, 4)
+        halve = module.vectorize(["float32(float32)", "float64(float64)"])(lambda x: x / 2)
+        clip = module.vectorize(lambda x, limit: 0 if x < limit else x / 8)
+        return [count_above(values, values[:2, :1]), halve(values), clip(values.astype("f8"), 1)]
+
+    for actual, expected in zip(*map(apply_decorators, (plain_numba, numba)), strict=True):
+        np.testing.assert_array_equal(actual, expected, strict=True)
+
+
+def test_date_finds_an_equal_standard_date() -> None:
+    for module in (cftime, plain_cftime):
+        assert module.DatetimeGregorian(2000, 12, 25) in {datetime.datetime(2000, 12, 25)}
+
+
+def test_scalar_overflow_raises_instead_of_wrapping() -> None:
+    add = plain_numba.vectorize(["int64(int8, int8)"])(lambda x, y: x + np.int8(y))
+    assert add(np.full(1, 60, "i1"), np.full(1, 60, "i1")) == 120
+    with pytest.raises(OverflowError, match="Numba"):
+        add(np.full(1, 100, "i1"), np.full(1, 100, "i1"))
