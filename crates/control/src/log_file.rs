@@ -5,7 +5,7 @@
 
 use crate::consensus::{Location, LogUpdate, LogWrite, SavedState};
 use crate::entry::{Payload, flatten_command};
-use crate::migrations::{StateV1, StateV2, StateV3, StateV4};
+use crate::migrations::{StateV1, StateV2, StateV3, StateV4, StateV5};
 use crate::restore::RestoreMark;
 use crate::state::State;
 use crate::{Command, ControlError};
@@ -18,7 +18,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 const LOG_NAME: &str = "control-log";
-pub const FORMAT_VERSION: u8 = 5;
+pub const FORMAT_VERSION: u8 = 6;
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Serialize, Deserialize)]
@@ -60,6 +60,7 @@ fn decode_record(bytes: &[u8]) -> Result<LogRecord, wire::DecodeError> {
         Some((2, body)) => convert_record::<StateV2>(body),
         Some((3, body)) => convert_record::<StateV3>(body),
         Some((4, body)) => convert_record::<StateV4>(body),
+        Some((5, body)) => convert_record::<StateV5>(body),
         _ => wire::decode_versioned(FORMAT_VERSION, bytes),
     }
 }

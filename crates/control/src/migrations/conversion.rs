@@ -5,6 +5,7 @@ use crate::state::{
     DrainState, EarlierStability, Faults, MemberState, Membership, ProvisionalQueue, State,
 };
 use crate::{JobEntry, Tenant};
+use hashfold_model::JobId;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -12,17 +13,23 @@ fn convert_values<K: Ord, V, W: From<V>>(map: BTreeMap<K, V>) -> BTreeMap<K, W> 
     map.into_iter().map(|(key, value)| (key, value.into())).collect()
 }
 
+fn convert_jobs(jobs: BTreeMap<JobId, JobEntryV1>) -> Arc<BTreeMap<JobId, Arc<JobEntry>>> {
+    Arc::new(jobs.into_iter().map(|(id, job)| (id, Arc::new(job.into()))).collect())
+}
+
+fn convert_tenants(tenants: Vec<TenantV1>) -> Arc<Vec<Arc<Tenant>>> {
+    Arc::new(tenants.into_iter().map(|tenant| Arc::new(tenant.into())).collect())
+}
+
 impl From<StatePrefix> for State {
     fn from(old: StatePrefix) -> Self {
-        let jobs = old.unfinished_jobs.into_iter().map(|(id, job)| (id, Arc::new(job.into())));
-        let tenants = old.tenants.into_iter().map(|tenant| Arc::new(tenant.into()));
         Self {
             cluster_id: old.cluster_id,
             position: old.position,
             table_index: old.table_index,
             membership: Arc::new(old.membership.into()),
-            unfinished_jobs: Arc::new(jobs.collect()),
-            tenants: Arc::new(tenants.collect()),
+            unfinished_jobs: convert_jobs(old.unfinished_jobs),
+            tenants: convert_tenants(old.tenants),
             tokens: Arc::new(old.tokens),
             ..Self::default()
         }
@@ -72,6 +79,40 @@ impl From<StateV4> for State {
             history: Arc::new(old.history),
             machine_suspect_counts: Arc::new(old.machine_suspect_counts),
             ..old.version_3.into()
+        }
+    }
+}
+
+impl From<StateV5> for State {
+    fn from(old: StateV5) -> Self {
+        Self {
+            cluster_id: old.cluster_id,
+            restore_point: old.restore_point,
+            position: old.position,
+            table_index: old.table_index,
+            membership: Arc::new(old.membership),
+            unfinished_jobs: convert_jobs(old.unfinished_jobs),
+            tenants: convert_tenants(old.tenants),
+            tokens: Arc::new(old.tokens),
+            faults: Arc::new(old.faults),
+            pack_horizon_ms: old.pack_horizon_ms,
+            sampled_jobs: Arc::new(old.sampled_jobs),
+            retention: Arc::new(old.retention),
+            settlement_count: old.settlement_count,
+            placement_log_index: old.placement_log_index,
+            provisional_queues: Arc::new(convert_values(old.provisional_queues)),
+            earlier_stability: old.earlier_stability.map(|stability| Arc::new(stability.into())),
+            stability: old.stability.map(Arc::new),
+            drains: Arc::new(convert_values(old.drains)),
+            protection_counts: Arc::new(old.protection_counts),
+            history: Arc::new(old.history),
+            machine_suspect_counts: Arc::new(old.machine_suspect_counts),
+            capacities: Arc::new(old.capacities),
+            slow_nodes: Arc::new(old.slow_nodes),
+            refunded_price: old.refunded_price,
+            bypassed_holders: Arc::new(old.bypassed_holders),
+            storage_policy: old.storage_policy,
+            ..Self::default()
         }
     }
 }

@@ -1,14 +1,16 @@
-//! The frozen layouts of checkpoints 1 to 4.
+//! The frozen layouts of checkpoints 1 to 5.
 //!
 //! Postcard concatenates fields, so a version that only appends fields embeds its predecessor.
 //! Golden bytes pin the layouts of the imported types. Copy such a type here before changing it.
 
 use crate::entry::{Position, Transition};
 use crate::state::retention::Retention;
-use crate::state::{Faults, History};
+use crate::state::{Faults, History, Membership, RestorePoint};
 use crate::{Coverage, Fault, JobEnd, JobSpec, JobTotals, NodeDescriptor, Quotas, Token};
 use bytes::Bytes;
-use hashfold_model::{Hash, JobId, NodeIndex, TenantId};
+use hashfold_model::{
+    Hash, JobId, NodeIndex, Resources, SlowNodes, Stability, StoragePolicy, TenantId,
+};
 use serde::Deserialize;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -46,7 +48,37 @@ pub struct StateV4 {
     pub(super) machine_suspect_counts: BTreeMap<NodeIndex, u32>,
 }
 
-/// The first fields of every version.
+#[derive(Deserialize)]
+pub struct StateV5 {
+    pub(super) cluster_id: u64,
+    pub(super) restore_point: Option<RestorePoint>,
+    pub(super) position: Position,
+    pub(super) table_index: u64,
+    pub(super) membership: Membership,
+    pub(super) unfinished_jobs: BTreeMap<JobId, JobEntryV1>,
+    pub(super) tenants: Vec<TenantV1>,
+    pub(super) tokens: BTreeMap<Hash, Token>,
+    pub(super) faults: Faults,
+    pub(super) pack_horizon_ms: u64,
+    pub(super) sampled_jobs: BTreeSet<JobId>,
+    pub(super) retention: Retention,
+    pub(super) settlement_count: u64,
+    pub(super) placement_log_index: u64,
+    pub(super) provisional_queues: BTreeMap<TenantId, ProvisionalQueueV2>,
+    pub(super) earlier_stability: Option<StabilityV3>,
+    pub(super) stability: Option<Stability>,
+    pub(super) drains: BTreeMap<NodeIndex, DrainStateV3>,
+    pub(super) protection_counts: BTreeMap<TenantId, u64>,
+    pub(super) history: History,
+    pub(super) machine_suspect_counts: BTreeMap<NodeIndex, u32>,
+    pub(super) capacities: BTreeMap<NodeIndex, Resources>,
+    pub(super) slow_nodes: SlowNodes,
+    pub(super) refunded_price: u64,
+    pub(super) bypassed_holders: BTreeSet<NodeIndex>,
+    pub(super) storage_policy: Option<(u64, StoragePolicy)>,
+}
+
+/// The first fields of versions 1 to 4.
 #[derive(Deserialize)]
 pub struct StatePrefix {
     pub cluster_id: u64,

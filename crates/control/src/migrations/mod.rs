@@ -7,4 +7,4 @@ mod layouts;
 #[cfg(test)]
 mod tests;
 
-pub use layouts::{StateV1, StateV2, StateV3, StateV4};
+pub use layouts::{StateV1, StateV2, StateV3, StateV4, StateV5};

@@ -1,4 +1,5 @@
-//! Decodes golden bytes that the types of commit `c489607` encoded. Never regenerate them.
+//! Decodes golden bytes that the types of commit `c489607` encoded, or of `84dff27` for checkpoint 5.
+//! Never regenerate them.
 
 use super::*;
 use crate::entry::{Position, Transition};
@@ -29,6 +30,7 @@ fn decode_states(first_version: usize) -> impl Iterator<Item = State> {
         decode_state::<StateV2>(include_bytes!("golden/checkpoint-2.bin")),
         decode_state::<StateV3>(include_bytes!("golden/checkpoint-3.bin")),
         decode_state::<StateV4>(include_bytes!("golden/checkpoint-4.bin")),
+        decode_state::<StateV5>(include_bytes!("golden/checkpoint-5.bin")),
     ];
     states.into_iter().skip(first_version - 1)
 }
@@ -127,11 +129,28 @@ fn checkpoints_from_version_3_keep_unconfirmed_changes_and_drains() {
 }
 
 #[test]
-fn checkpoint_4_keeps_its_history_and_machines() {
-    let state = decode_states(4).next().unwrap();
-    let point = (300_u64, Some((2_u64, 59_u64, Some(60_u32))));
-    assert_eq!(wire::encode(&state.get_history_point()), wire::encode(&point));
-    assert_eq!(state.machine_suspect_counts[&6], 61);
+fn checkpoints_from_version_4_keep_their_history_and_machines() {
+    for state in decode_states(4) {
+        let point = (300_u64, Some((2_u64, 59_u64, Some(60_u32))));
+        assert_eq!(wire::encode(&state.get_history_point()), wire::encode(&point));
+        assert_eq!(state.machine_suspect_counts[&6], 61);
+    }
+}
+
+#[test]
+fn checkpoint_5_keeps_its_restore_point_changes_and_policy() {
+    use hashfold_model::{ChangeId, Layout, Resources, SlowResource};
+    let state = decode_states(5).next().unwrap();
+    let point = state.restore_point.unwrap();
+    assert_eq!((point.cluster_id, point.position), (62, Position { term: 63, index: 64 }));
+    assert_eq!(state.membership.members[&6].move_count, 65);
+    assert_eq!(state.capacities[&6], Resources { memory_bytes: 66, disk_bytes: 67 });
+    assert_eq!(state.slow_nodes.0[&6], [SlowResource::Link].into());
+    assert_eq!((state.refunded_price, &*state.bypassed_holders), (68, &[69].into()));
+    let (version, policy) = state.storage_policy.unwrap();
+    assert_eq!((version, policy.min_striped_bytes, policy.uploads), (70, 71, Layout::Stripes));
+    let stability = state.stability.unwrap();
+    assert_eq!(stability.find_change(ChangeId::DiskLoss(7)).unwrap().view_version, 5);
 }
 
 #[test]

@@ -266,7 +266,7 @@ impl<R: Records> Transaction<'_, R> {
         let mut entry = Arc::unwrap_or_clone(entry.expect("the job is unfinished"));
         self.state.edit_tenant(entry.spec.tenant)?.totals.add_totals(&end.totals);
         // Which of the earlier entries a node applies depends on the checkpoint that it upgrades.
-        if self.format_version >= 6 {
+        if self.format_version >= 7 {
             self.state.add_monthly_price(&entry.spec, end.totals.price);
         }
         entry.coverage = entry.coverage.map(discard_holders);

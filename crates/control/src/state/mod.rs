@@ -42,7 +42,7 @@ pub use monthly_credits::MonthlyBalance;
 pub use publications::Faults;
 pub use refs::{Ref, RefCommand, RefVersion, TenantRefs};
 pub use refunds::{ProvisionalPayment, ProvisionalQueue, Refund};
-pub use restore::{Restore, RestoredDisk};
+pub use restore::{Restore, RestorePoint, RestoredDisk};
 pub use reviews::{InvalidationVersion, NO_NODE, ReviewCommand};
 pub use stability::ConfirmedRepair;
 pub use statements::{Payment, Settlement, StatementState, Verification};

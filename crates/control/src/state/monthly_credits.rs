@@ -22,7 +22,7 @@ impl Month {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MonthlyCredits {
     limit: Option<u64>,
-    /// Of the jobs that entries of format 6 or later finished, by month of submission.
+    /// Of the jobs that entries of format 7 or later finished, by month of submission.
     prices: BTreeMap<Month, u64>,
 }
 

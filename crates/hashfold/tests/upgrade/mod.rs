@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/upgrade");
-const FORMAT_FILE: &str = "format.hashfold-store-5";
+const FORMAT_FILE: &str = "format.hashfold-store-6";
 const NODE_COUNT: usize = 7;
 
 /// Declares a module for each release, with a test for each check.
@@ -271,7 +271,7 @@ fn check_first_start(fixture: Fixture) {
     assert_eq!(fixture.count_admitted_nodes(), 0);
     for index in 0..NODE_COUNT {
         // An earlier release starts only on a directory with its own file or without any `format.*`.
-        for name in (1..=4).map(|version| format!("format.hashfold-store-{version}")) {
+        for name in (1..=5).map(|version| format!("format.hashfold-store-{version}")) {
             assert!(!fixture.get_store_path(index).join(name).exists());
         }
         assert!(fixture.get_store_path(index).join(FORMAT_FILE).exists());

@@ -6,7 +6,7 @@ use hashfold_model::wire::{self, DecodeError};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
-const REPORT_FORMAT_VERSION: u8 = 2;
+const REPORT_FORMAT_VERSION: u8 = 3;
 
 /// Why an output of a job has [`AnswerStatus::Failed`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,6 +58,7 @@ impl StoredReport {
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
         match bytes.first() {
             Some(1) => wire::decode_versioned(1, bytes).map(migrate_version_1),
+            Some(2) => wire::decode_versioned(2, bytes).map(migrate_version_2),
             _ => wire::decode_versioned(REPORT_FORMAT_VERSION, bytes),
         }
     }
@@ -118,6 +119,22 @@ fn migrate_version_1(
     }
 }
 
+type ReportVersion2 = (Vec<ProcedureUsage>, TimelineVersion1, Vec<Answer>, FailureKinds, bool);
+
+fn migrate_version_2(
+    (usage, timeline, outputs, failure_kinds, is_from_later_run): ReportVersion2,
+) -> StoredReport {
+    let timeline = migrate_timeline(timeline);
+    StoredReport {
+        usage,
+        timeline,
+        outputs,
+        failure_kinds,
+        is_from_later_run,
+        ..Default::default()
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -129,7 +146,19 @@ mod tests {
     }
 
     #[test]
-    fn version_1_gets_the_kind_of_each_failure_and_version_2_keeps_it() {
+    fn version_2_keeps_its_timeline_and_failures() {
+        let timeline = [1, 2, 3, 1, 4, 5, 6, 7, 1, 8, 9, 10, 11, 12, 13];
+        let bytes = [&[2, 0][..], &timeline, &[0, 1, 32], &[7; 32], &[0, 1]].concat();
+        let report = StoredReport::decode(&bytes).unwrap();
+        let Timeline { duration_us, samples, nodes, .. } = &report.timeline;
+        assert_eq!((*duration_us, samples[0].finished_step_count), (3, 7));
+        assert_eq!((nodes[0].waiting_us, nodes[0].transferred_bytes), (12, 13));
+        assert_eq!(report.failure_kinds, [(Hash([7; 32]), FailureKind::BudgetExhausted)].into());
+        assert!(report.is_from_later_run && !report.precedes_disclosures);
+    }
+
+    #[test]
+    fn version_1_gets_the_kind_of_each_failure_and_the_current_version_keeps_it() {
         use FailureKind::*;
         for (message, expected_kind) in [
             ("the job stopped at its budget of 5 credits", BudgetExhausted),

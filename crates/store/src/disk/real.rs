@@ -17,10 +17,15 @@ use std::sync::{Arc, OnceLock};
 
 const FORMAT_FILE: &str = "format";
 /// Covers the layout of every file that this crate writes, and of everything stored in them.
-const FORMAT: &str = "hashfold-store-5";
+const FORMAT: &str = "hashfold-store-6";
 /// This release reads these too. Each component converts its own data, and notes its own progress.
-const EARLIER_FORMATS: [&str; 4] =
-    ["hashfold-store-1", "hashfold-store-2", "hashfold-store-3", "hashfold-store-4"];
+const EARLIER_FORMATS: [&str; 5] = [
+    "hashfold-store-1",
+    "hashfold-store-2",
+    "hashfold-store-3",
+    "hashfold-store-4",
+    "hashfold-store-5",
+];
 
 pub struct RealDisk {
     path: PathBuf,
