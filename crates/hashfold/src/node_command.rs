@@ -22,7 +22,7 @@ use configuration::{Compiler, Configuration, LogFormat, format_address};
 use hashfold_client::CredentialsDirectory;
 use hashfold_control::{Bootstrap, ControlOptions, NodeDescriptor, hash_token};
 use hashfold_model::{Engine, MIN_PRODUCTION_NODE_COUNT};
-use hashfold_node::{Node, NodeOptions, PlacementPolicy};
+use hashfold_node::{Node, NodeOptions, PlacementPolicy, WallClock};
 use hashfold_sandbox::{
     Backend, CompilerProcess, NanCanonicalization, Sandbox, SandboxOptions, SpillOptions,
 };
@@ -240,7 +240,7 @@ fn create_node_options(
         processor: Arc::new(crate::processor::RealProcessor),
         execution_timeout: configuration.execution_timeout.unwrap_or(defaults.execution_timeout),
         check_rate: configuration.check_rate.unwrap_or(defaults.check_rate),
-        clock_origin_ms: UNIX_EPOCH.elapsed()?.as_millis() as u64,
+        clock: WallClock::from_unix_ms(UNIX_EPOCH.elapsed()?.as_millis() as u64),
         execution_stack_bytes: hashfold_sandbox::EXECUTION_STACK_BYTES,
         ..defaults
     };

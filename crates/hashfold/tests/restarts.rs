@@ -112,3 +112,25 @@ fn a_repeated_put_survives_two_further_failures() {
         assert_eq!(hash_blob(cluster.expect_success(&["get", hash]).stdout), hash);
     }
 }
+
+/// Shares end by the clock of any node, so one that lags ends those that it grants early.
+#[test]
+fn clock_does_not_lag_by_the_duration_of_the_start() {
+    use std::time::{Instant, UNIX_EPOCH};
+    let (origin, start_time) = (UNIX_EPOCH.elapsed().unwrap(), Instant::now());
+    let cluster = Cluster::start(1);
+    let token = cluster.get_client_options().token;
+    let (endpoint, graph) = (
+        cluster.get_node(0).endpoint,
+        r#"{"name": "a", "text": "ab"}
+{"name": "b", "select": "a", "offset": 0, "length": 1}"#,
+    );
+    // The system's clock may be stepped meanwhile, which a running node does not follow.
+    let earliest_time = UNIX_EPOCH.elapsed().unwrap().min(origin + start_time.elapsed());
+    let route = "POST /v1/jobs?wait=finished";
+    let response = send_request(&endpoint, Some(&token), route, graph.as_bytes());
+    let submitted_at_ms = get_count(&response.expect_status(200).parse_json(), "submitted_at_ms");
+    // The node rounds down twice.
+    let lag_ms = (earliest_time.as_millis() as u64).saturating_sub(submitted_at_ms);
+    assert!(lag_ms <= 2, "the node's clock lags by {lag_ms} ms");
+}

@@ -6,6 +6,7 @@ use hashfold_model::ScaleOptions;
 use hashfold_replication::ReplicationOptions;
 use hashfold_scheduler::PlacementPolicy;
 use std::{sync::Arc, time::Duration};
+use tokio::time::Instant;
 
 #[derive(Clone, Debug)]
 pub struct NodeOptions {
@@ -52,8 +53,25 @@ pub struct NodeOptions {
     pub sweep_interval: Duration,
     /// Must differ at every start.
     pub seed: u64,
-    /// Milliseconds since the Unix epoch at start.
-    pub clock_origin_ms: u64,
+    pub clock: WallClock,
+}
+
+/// A reading of the wall clock and its instant. A start can take hours, so the two must stay together.
+#[derive(Clone, Copy, Debug)]
+pub struct WallClock {
+    unix_ms: u64,
+    instant: Instant,
+}
+
+impl WallClock {
+    /// `unix_ms` is the present time, in milliseconds since the Unix epoch.
+    pub fn from_unix_ms(unix_ms: u64) -> Self {
+        Self { unix_ms, instant: Instant::now() }
+    }
+
+    pub fn read_unix_ms(&self) -> u64 {
+        self.unix_ms + self.instant.elapsed().as_millis() as u64
+    }
 }
 
 impl NodeOptions {
@@ -83,7 +101,7 @@ impl NodeOptions {
             min_base_step_count: hashfold_model::MIN_BASE_STEP_COUNT,
             execution_stack_bytes: 64 << 20,
             sweep_interval: Duration::from_secs(3600),
-            clock_origin_ms: 0,
+            clock: WallClock::from_unix_ms(0),
         }
     }
 

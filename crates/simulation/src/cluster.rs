@@ -12,7 +12,7 @@ use hashfold_control::{
 use hashfold_model::{
     Hash, JobId, MemberRole, NodeIndex, REPLICA_COUNT, ScaleOptions, StoragePolicy,
 };
-use hashfold_node::{Node, NodeOptions, SimulatedProcessor};
+use hashfold_node::{Node, NodeOptions, SimulatedProcessor, WallClock};
 use hashfold_oracle::Bill;
 use hashfold_store::SimulatedDisk;
 use hashfold_transport::Tasks;
@@ -283,9 +283,9 @@ impl Cluster {
             sweep_interval: Duration::from_millis(random.choose_value([300, 2000, 10_000])),
             min_base_step_count: 0,
             processor: self.get_processor(index),
-            clock_origin_ms: CLOCK_ORIGIN_MS
-                + elapsed_ms
-                + random.draw_magnitude(8) * CLOCK_SKEW_UNIT_MS,
+            clock: WallClock::from_unix_ms(
+                CLOCK_ORIGIN_MS + elapsed_ms + random.draw_magnitude(8) * CLOCK_SKEW_UNIT_MS,
+            ),
             ..NodeOptions::new(control)
         };
         options.replication.repair_grace_period = settings.repair_grace_period;

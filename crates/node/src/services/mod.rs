@@ -124,7 +124,7 @@ impl Services {
         )?;
         let archive = Archive::start(
             ArchiveOptions::new(
-                options.clock_origin_ms,
+                options.clock.read_unix_ms(),
                 options.memory_cache_bytes,
                 *options.scale(),
             ),
@@ -183,7 +183,7 @@ impl Services {
 
     /// Milliseconds since the Unix epoch. No decision depends on it.
     pub fn read_clock_ms(&self) -> u64 {
-        self.options.clock_origin_ms + self.start_time.elapsed().as_millis() as u64
+        self.options.clock.read_unix_ms()
     }
 
     pub(crate) fn get_view(&self) -> Arc<ClusterView> {

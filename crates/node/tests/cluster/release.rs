@@ -169,7 +169,7 @@ async fn a_later_job_pins_only_its_new_inputs() {
 #[tokio::test(start_paused = true)]
 async fn a_job_expires_no_sooner_than_requested_whatever_the_clocks_read() {
     let mut cluster = Cluster::start_with_options(5, |options| {
-        options.clock_origin_ms = options.seed % (1 << 44)
+        options.clock = hashfold_node::WallClock::from_unix_ms(options.seed % (1 << 44))
     })
     .await;
     let (kept_lines, _) = create_graph(&mut cluster, "kept").await;
