@@ -169,16 +169,21 @@ impl CompilerProcess {
             parent_id: std::process::id(),
             wasm,
         };
-        let result = queue.run_in_turn(max_process_count, || self.run_process(request));
+        let run_process = || {
+            let input = wire::encode(&request);
+            drop(request);
+            run_with_own_descriptors(|| self.run_process(input))
+        };
+        let result = queue.run_in_turn(max_process_count, run_process);
         result.map_err(|error| format!("the compiler process failed: {error}"))?
     }
 
-    fn run_process(&self, request: Request) -> io::Result<Compilation> {
+    fn run_process(&self, input: Vec<u8>) -> io::Result<Compilation> {
         let mut child =
             (self.create_command)()?.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
         let (stdin, stdout) = child.stdin.take().zip(child.stdout.take()).expect("both are piped");
         let (heartbeats, receiver) = mpsc::sync_channel(1);
-        let exchange = move || exchange_messages(stdin, stdout, request, heartbeats);
+        let exchange = move || exchange_messages(stdin, stdout, input, heartbeats);
         let thread = std::thread::Builder::new().spawn(exchange);
         let is_silent = wait_for_exchange(&receiver).is_err();
         if is_silent {
@@ -199,16 +204,33 @@ impl CompilerProcess {
     }
 }
 
+/// Runs `run` on a thread that has only the standard descriptors. Until its `exec`, a child has all
+/// of its thread's, and would keep the lock and the listeners of a node that is killed meanwhile.
+fn run_with_own_descriptors<T: Send>(run: impl FnOnce() -> io::Result<T> + Send) -> io::Result<T> {
+    std::thread::scope(|scope| {
+        let thread = std::thread::Builder::new().spawn_scoped(scope, || {
+            // It fails before Linux 5.9, where the thread then shares the descriptors.
+            // SAFETY: the call closes only this thread's copies, and `run` uses none of them.
+            #[cfg(target_os = "linux")]
+            unsafe {
+                libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_UNSHARE)
+            };
+            run()
+        })?;
+        thread.join().expect("starting a process does not panic")
+    })
+}
+
 /// Returns the encoded result, and signals `heartbeats` whenever the child writes.
 fn exchange_messages(
     mut stdin: ChildStdin,
     mut stdout: ChildStdout,
-    request: Request,
+    input: Vec<u8>,
     heartbeats: SyncSender<()>,
 ) -> io::Result<Vec<u8>> {
     // The child writes nothing before the end of its input.
-    stdin.write_all(&wire::encode(&request))?;
-    drop((stdin, request));
+    stdin.write_all(&input)?;
+    drop((stdin, input));
     let mut marker = [HEARTBEAT_BYTE];
     while marker == [HEARTBEAT_BYTE] {
         stdout.read_exact(&mut marker)?;

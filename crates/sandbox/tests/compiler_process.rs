@@ -40,3 +40,29 @@ fn stopped_process_is_killed_and_retried() {
     let abort = execute_with_compiler(|| create_signaled_command("STOP"));
     assert!(matches!(&abort, Abort::Transient(text) if text.contains("no CPU time")), "{abort}");
 }
+
+/// A descriptor that the child has before its `exec` outlives a node that is killed meanwhile.
+#[test]
+#[cfg(target_os = "linux")]
+fn process_never_has_its_parents_descriptors() {
+    use std::os::{fd::AsRawFd, unix::process::CommandExt};
+    use std::sync::OnceLock;
+    static DESCRIPTOR: OnceLock<i32> = OnceLock::new();
+    let file = tempfile::tempfile().unwrap();
+    // SAFETY: the call accesses no memory. The child's own pipes have lower numbers.
+    let descriptor = unsafe { libc::fcntl(file.as_raw_fd(), libc::F_DUPFD_CLOEXEC, 200) };
+    assert!(*DESCRIPTOR.get_or_init(|| descriptor) >= 200);
+    let abort = execute_with_compiler(|| {
+        let mut command = create_signaled_command("ABRT")?;
+        let descriptor = *DESCRIPTOR.wait();
+        // SAFETY: `fcntl` is async-signal-safe, and accesses no memory.
+        let check_descriptor = move || match unsafe { libc::fcntl(descriptor, libc::F_GETFD) } {
+            -1 => Ok(()),
+            _ => Err(io::Error::from_raw_os_error(libc::EBUSY)),
+        };
+        // SAFETY: the closure neither allocates nor locks.
+        unsafe { command.pre_exec(check_descriptor) };
+        Ok(command)
+    });
+    assert!(matches!(&abort, Abort::CompilerFailure(text) if text.contains("SIGABRT")), "{abort}");
+}
