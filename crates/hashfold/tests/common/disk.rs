@@ -2,12 +2,23 @@
 
 use rand::{RngExt, SeedableRng, rngs::SmallRng};
 use std::fs::{self, File};
+use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-/// Sorted. A running node may remove any of them.
+/// A running node may remove any file. Every other error fails the test.
+#[track_caller]
+fn ignore_absence<T>(result: io::Result<T>) -> Option<T> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+        result => Some(result.unwrap()),
+    }
+}
+
+/// Sorted.
 fn list_files(directory: &Path) -> Vec<PathBuf> {
-    let paths = fs::read_dir(directory).into_iter().flatten().flatten().map(|entry| entry.path());
+    let entries = ignore_absence(fs::read_dir(directory)).into_iter().flatten();
+    let paths = entries.filter_map(ignore_absence).map(|entry| entry.path());
     let mut files: Vec<_> =
         paths.flat_map(|path| if path.is_dir() { list_files(&path) } else { vec![path] }).collect();
     files.sort();
@@ -15,12 +26,12 @@ fn list_files(directory: &Path) -> Vec<PathBuf> {
 }
 
 fn open_file(path: &Path) -> Option<File> {
-    File::options().read(true).write(true).open(path).ok()
+    ignore_absence(File::options().read(true).write(true).open(path))
 }
 
 fn flip_bit(file: &File, offset: u64) {
     let mut byte = [0];
-    if file.read_exact_at(&mut byte, offset).is_ok() {
+    if file.read_at(&mut byte, offset).unwrap() == 1 {
         file.write_all_at(&[byte[0] ^ 4], offset).unwrap();
     }
 }
@@ -30,7 +41,7 @@ pub fn find_copies(directory: &Path, bytes: &[u8]) -> Vec<(PathBuf, u64)> {
     let finder = memchr::memmem::Finder::new(bytes);
     let mut copies = Vec::new();
     for path in list_files(directory) {
-        let contents = fs::read(&path).unwrap_or_default();
+        let contents = ignore_absence(fs::read(&path)).unwrap_or_default();
         copies.extend(finder.find_iter(&contents).map(|offset| (path.clone(), offset as u64)));
     }
     copies

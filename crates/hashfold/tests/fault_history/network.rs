@@ -6,7 +6,7 @@
 use crate::socket_owners::SocketOwners;
 use parking_lot::Mutex;
 use std::collections::BTreeSet;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -23,6 +23,7 @@ pub struct Network {
     runtime: tokio::runtime::Runtime,
     /// The second and third byte of every address, which keep concurrent tests apart.
     subnet: [u8; 2],
+    _subnet_lock: UdpSocket,
     cut_links: watch::Sender<Links>,
     owners: Arc<Mutex<SocketOwners>>,
 }
@@ -74,13 +75,26 @@ async fn forward_bytes(
     }
 }
 
+/// No other test gets the subnet while the socket is open.
+fn reserve_subnet() -> ([u8; 2], UdpSocket) {
+    loop {
+        let subnet = [rand::random_range(1..255), rand::random()];
+        match UdpSocket::bind((Ipv4Addr::new(127, subnet[0], subnet[1], 1), PEER_PORT)) {
+            Err(error) if error.kind() == std::io::ErrorKind::AddrInUse => {}
+            result => return (subnet, result.unwrap()),
+        }
+    }
+}
+
 impl Network {
     pub fn start(node_count: usize) -> Self {
         let runtime =
             tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build();
+        let (subnet, _subnet_lock) = reserve_subnet();
         let network = Self {
             runtime: runtime.unwrap(),
-            subnet: [rand::random_range(1..255), rand::random()],
+            subnet,
+            _subnet_lock,
             cut_links: watch::Sender::default(),
             owners: Arc::default(),
         };

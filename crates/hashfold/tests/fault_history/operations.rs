@@ -15,7 +15,12 @@ fn promises_hold_while_every_disk_is_replaced_by_the_runbook() {
             let endpoint = [nodes[(index + 3) % nodes.len()]];
             wait_until("the permission to stop a node", || {
                 let arguments = ["cluster", "ok-to-stop", &node.to_string()];
-                fixture.run_operator_command(&endpoint, &arguments).status == Some(0)
+                let output = fixture.run_operator_command(&endpoint, &arguments);
+                if output.status != Some(0) {
+                    let reasons = String::from_utf8_lossy(&output.stdout) + &*output.stderr;
+                    fixture.log_action(&format!("ok-to-stop {node}: {}", reasons.trim()));
+                }
+                output.status == Some(0)
             });
             fixture.destroy_nodes(&[*node]);
             fixture.start_node(*node, &[]);
