@@ -5,7 +5,7 @@
 
 use crate::applier::{TaskResult, run_task};
 use crate::consensus::{Consensus, Location, Packet, Termination};
-use crate::entry::Applicant;
+use crate::join::Application;
 use crate::log_file::LogFile;
 use crate::shared::{ControlStatus, LeaseStatus, Shared};
 use crate::state::Membership;
@@ -29,7 +29,7 @@ pub type ProposalReply = oneshot::Sender<Result<Applied, Rejection>>;
 pub enum Input {
     Packet(NodeIndex, Packet),
     Proposal(Bytes, ProposalReply),
-    Applicant(Applicant),
+    Application(Application),
     /// Asks for [`Consensus::get_known_sync_count`].
     SyncCountQuery(DiskId, oneshot::Sender<u64>),
 }
@@ -164,7 +164,7 @@ impl Driver {
     fn handle_input(&mut self, input: Input) {
         match input {
             Input::Packet(from, packet) => self.consensus.handle_packet(from, packet),
-            Input::Applicant(applicant) => self.consensus.handle_applicant(applicant),
+            Input::Application(application) => self.consensus.handle_application(application),
             Input::SyncCountQuery(disk, reply) => {
                 let _ = reply.send(self.consensus.get_known_sync_count(disk));
             }

@@ -10,7 +10,7 @@ use crate::entry::Applicant;
 use crate::shared::Shared;
 use crate::state::State;
 use crate::{Bootstrap, Control, ControlImage, ControlOptions, FoundingPermit, ImageSource};
-use hashfold_model::NodeIndex;
+use hashfold_model::{Hash, NodeIndex};
 use hashfold_store::Table;
 use hashfold_transport::{Lane, Rpc, watch};
 use parking_lot::Mutex;
@@ -44,9 +44,24 @@ pub enum Origin {
     Backup { cluster_id: u64 },
 }
 
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Application {
+    pub applicant: Applicant,
+    /// Of the operator's token on the applicant's machine.
+    pub token_hash: Option<Hash>,
+}
+
+impl Application {
+    /// A removed machine still has the cluster's key, so its index needs an operator's consent.
+    pub fn is_authorized(&self, state: &State) -> bool {
+        !state.membership.was_removed_by_operator(self.applicant.index)
+            || self.token_hash.is_some_and(|hash| state.is_operator_token(hash))
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 struct Join {
-    applicant: Applicant,
+    application: Application,
     origin: Origin,
     /// False if the applicant knows that a cluster exists.
     permits_founding: bool,
@@ -59,6 +74,8 @@ enum JoinReply {
     Pending,
     /// The directory is a copy, and its member was removed or has another address.
     Refused,
+    /// See [`Application::is_authorized`].
+    Unauthorized,
     Admitted {
         incarnation: u32,
         state: Box<State>,
@@ -77,6 +94,7 @@ pub struct Joiner {
     peers: BTreeSet<NodeIndex>,
     /// `Some` on the founder.
     bootstrap: Option<Bootstrap>,
+    token_hash: Option<Hash>,
     image_source: Option<Arc<dyn ImageSource>>,
     /// The table of the state with which this node has founded a cluster from a backup.
     pub image_table: Mutex<Option<Table>>,
@@ -102,6 +120,7 @@ impl Joiner {
             control,
             peers,
             bootstrap,
+            token_hash: options.operator_token_hash,
             image_source: options.image_source.clone(),
             image_table: Mutex::default(),
             founding_permit,
@@ -173,7 +192,8 @@ impl Joiner {
     }
 
     async fn handle_join(self: Arc<Self>, request: Join) -> JoinReply {
-        let Join { applicant, origin, permits_founding } = request;
+        let Join { application, origin, permits_founding } = request;
+        let applicant = application.applicant.clone();
         if !permits_founding {
             self.founders.send_replace(None);
         }
@@ -181,7 +201,7 @@ impl Joiner {
             return reply;
         }
         let hold_timeout = if self.founders.borrow().is_none() {
-            let _ = self.control.inputs.try_send(Input::Applicant(applicant.clone()));
+            let _ = self.control.inputs.try_send(Input::Application(application.clone()));
             MEMBER_HOLD_TIMEOUT
         } else if self.bootstrap.is_some() && self.peers.contains(&applicant.index) {
             self.founders.send_if_modified(|founders| {
@@ -204,7 +224,8 @@ impl Joiner {
         match state.map(|state| Box::new(state.clone())).zip(incarnation) {
             Some((state, incarnation)) => JoinReply::Admitted { incarnation, state },
             None if self.founders.borrow().is_some() => JoinReply::NoCluster,
-            None => JoinReply::Pending,
+            None if application.is_authorized(&self.shared.state.borrow()) => JoinReply::Pending,
+            None => JoinReply::Unauthorized,
         }
     }
 
@@ -256,19 +277,33 @@ impl Joiner {
         origin: Origin,
         random: &mut Xoshiro256PlusPlus,
     ) -> Option<(u32, State)> {
-        let mut attempt_count = 0u32;
+        let application = Application { applicant: applicant.clone(), token_hash: self.token_hash };
+        let (mut attempt_count, mut unauthorized_count) = (0u32, 0u32);
         loop {
             let backoff = Duration::from_millis(2 + 2 * u64::from(attempt_count));
             let retry_at = Instant::now() + backoff.min(MAX_RETRY_INTERVAL);
             if let Some(node) = self.select_peer(attempt_count, random) {
                 let permits_founding = self.founders.borrow().is_some();
-                let request = Join { applicant: applicant.clone(), origin, permits_founding };
+                let request = Join { application: application.clone(), origin, permits_founding };
                 match self.shared.transport.call(node, request, CALL_TIMEOUT).await {
                     Ok(JoinReply::Admitted { incarnation, state }) => {
                         return Some((incarnation, *state));
                     }
                     Ok(JoinReply::Refused) => return None,
                     Ok(JoinReply::Pending) => drop(self.founders.send_replace(None)),
+                    // The peer's state may be out of date, so the node continues to apply.
+                    Ok(JoinReply::Unauthorized) => {
+                        self.founders.send_replace(None);
+                        if unauthorized_count.is_multiple_of(POLLS_PER_WARNING) {
+                            tracing::warn!(
+                                "node {} was removed; to add it again, write an operator's token \
+                                 that is not revoked to admin-token in its credentials directory, \
+                                 and restart it",
+                                applicant.index
+                            );
+                        }
+                        unauthorized_count = unauthorized_count.wrapping_add(1);
+                    }
                     Ok(JoinReply::NoCluster) | Err(_) => {}
                 }
             }

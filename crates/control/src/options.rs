@@ -36,6 +36,8 @@ pub struct ControlOptions {
     pub peers: Vec<(NodeIndex, String)>,
     /// Lets the lowest index in `peers` found a cluster while `founding_permit` is valid.
     pub bootstrap: Option<Bootstrap>,
+    /// Lets an empty disk join at the index of a removed member, unless the token is revoked.
+    pub operator_token_hash: Option<Hash>,
     /// Supplies the first state in place of `bootstrap`, to restore a backup.
     pub image_source: Option<Arc<dyn ImageSource>>,
     /// Every member revokes it before it sends its first message.
@@ -59,6 +61,7 @@ impl ControlOptions {
         Self {
             descriptor,
             peers,
+            operator_token_hash: bootstrap.as_ref().map(|bootstrap| bootstrap.admin_token_hash),
             bootstrap,
             image_source: None,
             founding_permit,

@@ -202,17 +202,19 @@ fn create_node_options(
     descriptor: NodeDescriptor,
     credentials: &CredentialsDirectory,
 ) -> Result<NodeOptions> {
-    // Only the seed with the lowest index can found the cluster, so only it needs the token.
+    let token_hash =
+        credentials.read_file(CredentialsDirectory::ADMIN_TOKEN).map(|token| hash_token(&token));
+    let operator_token_hash = token_hash.as_ref().ok().copied();
+    // Only the seed with the lowest index can found the cluster, so only it must have the token.
     let lowest_seed = configuration.seeds.iter().map(|(index, _)| *index).min();
     let mut bootstrap = None;
     if lowest_seed == Some(configuration.index) {
-        let admin_token_hash =
-            hash_token(&credentials.read_file(CredentialsDirectory::ADMIN_TOKEN)?);
+        let admin_token_hash = token_hash?;
         bootstrap = Some(Bootstrap { tenant_name: FIRST_TENANT_NAME.into(), admin_token_hash });
     }
     let (seeds, permit) = (configuration.seeds.clone(), Arc::new(PermitFile::new(credentials)));
     let control = ControlOptions::new(descriptor, seeds, bootstrap, rand::random(), permit);
-    let defaults = NodeOptions::new(control);
+    let defaults = NodeOptions::new(ControlOptions { operator_token_hash, ..control });
     let disk_cache_bytes = configuration.disk_cache_bytes.unwrap_or_else(|| {
         find_file_system_bytes(&configuration.data_directory)
             .map_or(defaults.disk_cache_bytes, |size| size / 4)

@@ -94,9 +94,9 @@ impl Consensus {
                     leadership.queue_proposals(self.now, proposals);
                 }
             }
-            Body::Admit(applicant) => {
+            Body::Admit(application) => {
                 if let Some(leadership) = &mut self.leadership {
-                    leadership.queue_applicant(applicant);
+                    leadership.queue_application(application);
                 }
             }
         }

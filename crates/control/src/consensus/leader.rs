@@ -6,7 +6,8 @@ use super::message::{Body, Heartbeat, HeartbeatReply, LeaseGrant};
 use super::quorum::VoteCount;
 use super::raft_adapter::{MAX_BATCH_BYTES, create_message, encode_id, export_entry};
 use super::reader_rounds::ReaderRounds;
-use crate::entry::{Applicant, Entry, Payload, Position, Proposal};
+use crate::entry::{Entry, Payload, Position, Proposal};
+use crate::join::Application;
 use hashfold_model::{DiskId, NodeIndex, Set};
 use raft::ProgressState;
 use raft::eraftpb::{Message, MessageType};
@@ -49,7 +50,7 @@ pub struct Leadership {
     known_ids: Set<(NodeIndex, u64)>,
     /// Recently appended proposals, with the time at which each is forgotten. Oldest first.
     appended_ids: VecDeque<(Instant, (NodeIndex, u64))>,
-    applicants: BTreeMap<NodeIndex, Applicant>,
+    applications: BTreeMap<NodeIndex, Application>,
     /// The latest `Liveness` entry. The next one waits until it is applied.
     liveness_index: u64,
     /// The applied index at which no transition was permitted.
@@ -84,7 +85,7 @@ impl Leadership {
             queued_bytes: 0,
             known_ids: Set::default(),
             appended_ids: VecDeque::new(),
-            applicants: BTreeMap::new(),
+            applications: BTreeMap::new(),
             liveness_index: 0,
             examined_index: 0,
         }
@@ -120,8 +121,8 @@ impl Leadership {
         }
     }
 
-    pub fn queue_applicant(&mut self, applicant: Applicant) {
-        self.applicants.insert(applicant.index, applicant);
+    pub fn queue_application(&mut self, application: Application) {
+        self.applications.insert(application.applicant.index, application);
     }
 
     fn take_batch(&mut self, now: Instant) -> Vec<Proposal> {
@@ -231,8 +232,10 @@ impl Consensus {
         }
         let leadership = self.leadership.as_mut()?;
         // A second process with a live member's index is a mistake. A wiped member is silent.
-        let applicants = std::mem::take(&mut leadership.applicants).into_values();
-        let applicants: Vec<_> = applicants
+        let applications = std::mem::take(&mut leadership.applications).into_values();
+        let applicants: Vec<_> = applications
+            .filter(|application| application.is_authorized(state))
+            .map(|application| application.applicant)
             .filter(|applicant| {
                 state.membership.find_incarnation(applicant).is_none()
                     && applicant.index != self.disk.0

@@ -1,6 +1,7 @@
 //! The messages between nodes.
 
-use crate::entry::{Applicant, Entry, Position, Proposal};
+use crate::entry::{Entry, Position, Proposal};
+use crate::join::Application;
 use crate::state::{HistoryPoint, Membership};
 use hashfold_model::{DiskId, NodeIndex};
 use hashfold_transport::FencingToken;
@@ -59,7 +60,7 @@ pub enum Body {
         term: u64,
         proposals: Vec<Proposal>,
     },
-    Admit(Applicant),
+    Admit(Application),
     /// Asks the leader to confirm its leadership, and for a position past every committed entry.
     ReadIndex {
         query_id: u64,

@@ -32,7 +32,8 @@ pub use message::Packet;
 pub use persistence::{LogUpdate, LogWrite};
 pub use saved_state::{Location, SavedState};
 
-use crate::entry::{Applicant, Position};
+use crate::entry::Position;
+use crate::join::Application;
 use crate::options::{Timeouts, Tuning};
 use crate::state::{Configuration, Membership, State};
 use hashfold_model::{DiskId, NodeIndex, Set};
@@ -217,9 +218,9 @@ impl Consensus {
         }
     }
 
-    pub fn handle_applicant(&mut self, applicant: Applicant) {
+    pub fn handle_application(&mut self, application: Application) {
         if let Some(leader) = self.find_live_leader() {
-            self.send_message(leader, Body::Admit(applicant));
+            self.send_message(leader, Body::Admit(application));
         }
     }
 

@@ -12,6 +12,9 @@ use hashfold_transport::FencingToken;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
+/// In [`Membership::removed`], marks a member of the cluster whose backup founded this one.
+pub(super) const BACKUP_MEMBER_NONCE: u64 = 0;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Membership {
     /// The last entry that changed any field.
@@ -179,6 +182,10 @@ impl Membership {
             Some(member) => incarnation < member.incarnation,
             None => self.removed.get(&index).is_some_and(|(last, _)| incarnation <= *last),
         }
+    }
+
+    pub fn was_removed_by_operator(&self, index: NodeIndex) -> bool {
+        self.removed.get(&index).is_some_and(|(_, nonce)| *nonce != BACKUP_MEMBER_NONCE)
     }
 
     /// Whether the directory with `token` was replaced, removed, or moved away from.

@@ -1,6 +1,7 @@
 //! The state in a backup. It keeps every field that is not reset here, so a new field needs no change
 //! unless it describes machines.
 
+use super::membership::BACKUP_MEMBER_NONCE;
 use super::{Membership, State};
 use crate::RetentionStatus;
 use crate::entry::{Applicant, Position};
@@ -25,7 +26,8 @@ impl State {
     pub(crate) fn encode_portable(mut self) -> Bytes {
         // All members count as removed, so no new machine has the identity of an old suspect.
         let mut removed = self.membership.removed.clone();
-        removed.extend(self.membership.members.iter().map(|(n, m)| (*n, (m.incarnation, 0))));
+        let members = self.membership.members.iter();
+        removed.extend(members.map(|(node, m)| (*node, (m.incarnation, BACKUP_MEMBER_NONCE))));
         for job in Arc::make_mut(&mut self.unfinished_jobs).values_mut() {
             Arc::make_mut(job).coverage = None;
         }

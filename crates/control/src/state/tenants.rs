@@ -100,10 +100,14 @@ impl State {
         Ok(())
     }
 
+    /// False for a revoked token.
+    pub(crate) fn is_operator_token(&self, hash: Hash) -> bool {
+        let token = self.tokens.get(&hash);
+        token.is_some_and(|token| !token.is_revoked && token.principal.is_operator())
+    }
+
     pub(super) fn is_last_operator_token(&self, hash: Hash) -> bool {
-        let is_active_operator =
-            |token: &&Token| !token.is_revoked && token.principal.is_operator();
-        self.tokens.values().filter(is_active_operator).map(|token| token.hash).eq([hash])
+        self.tokens.keys().copied().filter(|hash| self.is_operator_token(*hash)).eq([hash])
     }
 
     pub(super) fn revoke_token(&mut self, hash: Hash) -> Result<(), Rejection> {

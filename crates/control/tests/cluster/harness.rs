@@ -34,6 +34,8 @@ pub struct Cluster {
     pub founder_count: u32,
     /// The port in the address of a starting node. The default is 1.
     pub ports: BTreeMap<NodeIndex, u16>,
+    /// The token in the credentials of a starting node.
+    pub operator_token: Option<&'static str>,
     founding_permit: Arc<MemoryPermit>,
     tuning: Tuning,
     next_seed: u64,
@@ -54,6 +56,7 @@ impl Cluster {
             processes: BTreeMap::new(),
             founder_count: node_count,
             ports: BTreeMap::new(),
+            operator_token: Some(ADMIN_TOKEN),
             founding_permit: Arc::default(),
             tuning,
             next_seed: seed << 20,
@@ -87,6 +90,7 @@ impl Cluster {
             self.founding_permit.clone(),
         );
         options.tuning = self.tuning.clone();
+        options.operator_token_hash = self.operator_token.map(hash_token);
         let tasks = Tasks::simulated();
         let transport = self.network.attach(node, &tasks);
         let control =

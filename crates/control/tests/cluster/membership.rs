@@ -1,7 +1,9 @@
 //! Nodes that join, leave, or return with an empty or an old disk.
 
 use crate::harness::*;
-use hashfold_control::{Command, ControlError, Coverage, MembershipCommand, Rejection};
+use hashfold_control::{
+    Command, ControlError, Coverage, MembershipCommand, Principal, Rejection, Role, hash_token,
+};
 use hashfold_model::{MemberRole, NodeIndex};
 use std::time::Duration;
 use tokio::time::sleep;
@@ -321,5 +323,42 @@ async fn only_survivor_that_knows_of_a_removal_polls_the_new_voters() {
     // Node 2 starts from a checkpoint with four voters.
     cluster.start_node(2).await;
     cluster.start_node(3).await;
+    cluster.wait_until_settled().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_join_at_a_removed_index_needs_an_active_operator_token() {
+    let mut cluster = Cluster::start(6).await;
+    let create_token = |secret, role| Command::CreateToken {
+        hash: hash_token(secret),
+        principal: Principal { tenant: TENANT, role },
+        created_at_ms: 0,
+    };
+    let commands = vec![
+        Command::Remove { node: 5 },
+        Command::MarkDrained { node: 5 },
+        create_token("operator", Role::Admin),
+        create_token("submitter", Role::Submitter),
+        Command::RevokeToken { hash: hash_token(ADMIN_TOKEN) },
+    ];
+    cluster.propose(1, Command::Batch(commands)).await.unwrap();
+    wait_until("node 5 is removed", || cluster.get_view(1).members().len() == 5).await;
+    for token in [Some(ADMIN_TOKEN), Some("submitter"), Some("unknown"), None] {
+        cluster.crash_node(5);
+        cluster.disks[&5].wipe();
+        cluster.operator_token = token;
+        cluster.start_node(5).await;
+        sleep(Duration::from_secs(30)).await;
+        assert!(cluster.get_view(1).find_member(5).is_none(), "token = {token:?}");
+        assert!(cluster.get_control(5).list_tokens().is_empty(), "token = {token:?}");
+    }
+
+    cluster.crash_node(5);
+    cluster.crash_node(4);
+    cluster.disks[&4].wipe();
+    cluster.start_nodes([4, 6]).await;
+    cluster.wait_until_settled().await;
+    cluster.operator_token = Some("operator");
+    cluster.start_node(5).await;
     cluster.wait_until_settled().await;
 }
