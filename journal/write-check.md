@@ -61,9 +61,21 @@ For 2 million values, the prices of the whole write, with that of its check in p
 
 The last three remain above the release, which checked nothing there. Removing that pass needs an assertion in the step that encodes.
 
+## Reading the staged store
+
+Eighteen more scripts passed the check and lost or mislabeled data. One proposal was to replace both hooks by reading the staged output back. Only its structure is read back:
+
+- Values would have to be downloaded or computed twice, since the nodes or Dask's tasks write them. None of the scripts but the full disk had a value that `round_trip.py` predicted wrongly.
+- `postcondition.py` opens the staged and the earlier store from their root, and compares their formats and the lengths of their dimensions, also in inheriting groups.
+- Five scripts came from exceptions in the comparison of labels: a hundredth of a step, numbered labels and zeros. They are deleted.
+- Holding the lock from the first read would make the writers of separate regions take turns for their whole jobs. Instead the label check runs again under the lock,
+  and a write that then fails it, or whose new nodes exist by then, is repeated with the lock held.
+
+No property-based test of random writes exists yet.
+
 ## Tests
 
-`python/tests/test_write_check.py` and `test_output_encodings.py`.
+`python/tests/test_write_check.py`, `test_store_structure.py` and `test_output_encodings.py`.
 
 ## The resulting design in detail
 
@@ -75,7 +87,7 @@ labels that you gave, and no other variable changes its labels. Otherwise it rai
 - **Values.** A variable that the output already has keeps its dtype, fill value and packing. A value may be rounded to a narrower
   float or to the step of `scale_factor`, and to an unscaled integer only if your `encoding` names that dtype. A missing integer needs a
   `_FillValue`. No value may equal the fill value, except an integer whose own `encoding` names it, or lie outside a valid range
-  that only the output declares. Lossy filters are not checked, nor is NetCDF's default fill value, which applies without a `_FillValue`.
+  that only the output declares. Without a `_FillValue`, a NetCDF integer has the default one. Lossy filters are not checked.
 - **Units.** `mode="a"` gives a variable that it replaces its new `units`. Any other write needs the stored units and calendar.
   Numbers without `units` are taken to have the stored ones.
 - **Labels.** Coordinates and their bounds must equal the stored ones up to rounding, unless the write replaces every variable that has

@@ -454,11 +454,17 @@ def test_rewritten_output_keeps_its_owner_and_group(
     assert (status.st_uid, status.st_gid, status.st_mode & 0o777) == (*ids, 0o770)
 
 
-def test_members_with_equal_labels_are_appended(lazy: xr.Dataset, store: str) -> None:
-    member = lazy.expand_dims(member=[0])
-    member.to_zarr(store)
-    for _ in range(2):
+@pytest.mark.parametrize("has_labels", [False, True])
+def test_members_are_appended_unless_their_labels_repeat(
+    lazy: xr.Dataset, store: str, has_labels: bool
+) -> None:
+    members = [lazy.expand_dims(member=[index] if has_labels else 1) for index in range(3)]
+    members[0].to_zarr(store)
+    for member in members[1:]:
         member.to_zarr(store, append_dim="member")
+    if has_labels:
+        with pytest.raises(hashfold.InvalidInputError, match="twice"):
+            members[0].to_zarr(store, append_dim="member")
     assert load_store(store).sizes["member"] == 3
 
 

@@ -219,8 +219,9 @@ def decode_dataset(container: Container, options: Mapping[str, Any]) -> xr.Datas
                 variable = variable.load()
                 if is_masked:
                     variable = mask_loaded_variable(raw.variables[name], variable, missing[name])
-        if is_masked and variable.dims != (name,):
+        if is_masked:
             # On a result that is written to a file, such as an anomaly, it would mask valid values.
+            # xarray's arithmetic also passes on the attributes of a coordinate.
             variable.attrs = {k: v for k, v in variable.attrs.items() if k not in RANGE_ATTRIBUTES}
         # With `decode_coords="all"`, xarray moves these attributes to the encoding.
         encoding = dataset.variables[name].encoding

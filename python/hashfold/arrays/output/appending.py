@@ -1,13 +1,14 @@
 """Keeps the lengths of a Zarr store's arrays equal, and its labels distinct, in an append."""
 
+import contextlib
 from collections.abc import Collection, Hashable, Mapping
 from typing import Any
 
 import xarray as xr
 from xarray import conventions
 
-from hashfold.arrays.input.combining import is_numbering
-from hashfold.arrays.output.encodings import get_calendar
+from hashfold.arrays.output.encodings import apply_encoding, get_calendar
+from hashfold.arrays.output.references import list_coordinates
 from hashfold.errors import InvalidInputError
 
 
@@ -46,6 +47,10 @@ def round_to_encoding(new: xr.Variable, stored: xr.Variable) -> xr.Variable:
         new.attrs = {key: item for key, item in new.attrs.items() if key not in stored.encoding}
         encoded = conventions.encode_cf_variable(new)
         new = conventions.decode_cf_variable(None, encoded, decode_times=False)
+    elif get_calendar(new):
+        # `round_trip` reports times that the encoding cannot represent.
+        with contextlib.suppress(OverflowError, ValueError):
+            new = apply_encoding(new, stored.encoding)
     return new
 
 
@@ -80,12 +85,9 @@ def remove_incomplete_append(
 
 def check_new_labels(labels: Any, new_labels: Any, dim: Hashable) -> None:
     is_stored = new_labels.isin(labels)
-    if is_numbering(new_labels, dim):
-        is_repeated = is_stored.all() and set(labels) != set(new_labels)
-    else:
-        # Labels that repeat on either side, as the times of events do, are no keys.
-        has_keys = labels.is_unique and new_labels.is_unique
-        is_repeated = is_stored.any() if has_keys else is_stored.all()
+    # Labels that repeat on either side, as the times of events do, are no keys.
+    has_keys = labels.is_unique and new_labels.is_unique
+    is_repeated = is_stored.any() if has_keys else is_stored.all()
     if len(new_labels) and is_repeated:
         repeated = new_labels[is_stored]
         raise InvalidInputError(
@@ -98,7 +100,7 @@ def list_coordinate_names(
     variables: Mapping[Hashable, xr.Variable], attributes: Mapping[Any, Any]
 ) -> set[str]:
     owners = [attributes, *(item.attrs for item in variables.values())]
-    return {name for owner in owners for name in str(owner.get("coordinates") or "").split()}
+    return {name for owner in owners for name in list_coordinates(owner)}
 
 
 def prepare_append(store: Any, variables: Mapping[Hashable, xr.Variable]) -> None:
@@ -107,6 +109,11 @@ def prepare_append(store: Any, variables: Mapping[Hashable, xr.Variable]) -> Non
         name: item.sizes[dim] for name, item in store.get_variables().items() if dim in item.dims
     }
     new_names = {name for name, item in variables.items() if dim in item.dims}
+    if not new_names and dim in variables:
+        raise InvalidInputError(
+            f"append_dim={dim!r} is no dimension of the new data, so nothing would be appended; "
+            f"call expand_dims({dim!r}) before the first write and before each append"
+        )
     final_lengths = {
         lengths.get(name, 0) + (variables[name].sizes[dim] if name in new_names else 0)
         for name in new_names | lengths.keys()
@@ -120,7 +127,8 @@ def prepare_append(store: Any, variables: Mapping[Hashable, xr.Variable]) -> Non
         remove_incomplete_append(store, variables, lengths)
     if dim in variables and variables[dim].dims == (dim,):
         for stored in read_counterparts(store, {dim: variables[dim]}).values():
-            check_new_labels(stored.to_index(), variables[dim].to_index(), dim)
+            new = round_to_encoding(variables[dim], stored)
+            check_new_labels(stored.to_index(), new.to_index(), dim)
 
 
 def omit_ignored_variables(

@@ -12,6 +12,10 @@ import numpy as np
 import pandas as pd
 import xarray as xr
 import zarr
+from zarr.abc.store import Store
+from zarr.errors import ContainsArrayError
+
+from hashfold.arrays.input.conventions import MARKER_ATTRIBUTES
 
 # Bounds take these from their coordinate.
 TIME_KEYS = ("units", "calendar")
@@ -40,7 +44,12 @@ class StoredGroup:
     def __init__(self, store: Any) -> None:
         self.store = store
         self.is_zarr = isinstance(store, xr.backends.ZarrStore)
-        self.path = PurePosixPath("/", getattr(store, "_group", None) or "")
+        group_option = PurePosixPath("/", getattr(store, "_group", None) or "")
+        self.path = PurePosixPath("/", store.zarr_group.path) if self.is_zarr else group_option
+        # The group that the call's `store` argument names.
+        self.base_path = PurePosixPath(
+            *self.path.parts[: len(self.path.parts) - len(group_option.parts) + 1]
+        )
 
     def open_variables(self) -> dict[Hashable, xr.Variable]:
         """Neither decoded nor loaded. Omits other programs' arrays that xarray cannot open."""
@@ -67,10 +76,7 @@ class StoredGroup:
             store._group = str(path)
             return StoredGroup(store)
         own = self.store.zarr_group
-        options: Any = {"zarr_format": own.metadata.zarr_format, "use_consolidated": False}
-        group = zarr.open_group(own.store, path=str(path).lstrip("/"), mode="r+", **options)
-        as_mask = self.store._use_zarr_fill_value_as_mask
-        return StoredGroup(type(self.store)(group, "r+", use_zarr_fill_value_as_mask=as_mask))
+        return read_zarr_group(own.store, str(path), own.metadata.zarr_format)
 
     @functools.cached_property
     def parent(self) -> "StoredGroup | None":
@@ -93,8 +99,17 @@ class StoredGroup:
             if dim not in child.variables:
                 yield from child.iterate_inheriting_groups(dim)
 
+    def has_fill_marker(self, name: Hashable) -> bool:
+        """Whether the unwritten values of the Zarr array `name` read as missing, and not as 0."""
+        fill_value = self.store.members[name].fill_value
+        markers = [self.variables[name].attrs.get(key) for key in MARKER_ATTRIBUTES]
+        return fill_value is not None and bool(
+            pd.isnull(fill_value)
+            or any(np.any(item == fill_value) for item in markers if item is not None)
+        )
+
     def has_values(self, name: Hashable, region: Mapping[Any, slice]) -> bool:
-        """False for a region of a Zarr template that nothing has filled."""
+        """False for a region of a Zarr array that has only its fill value."""
         if not self.is_zarr:
             return True
         array, dims = self.store.members[name], self.variables[name].dims
@@ -108,3 +123,18 @@ class StoredGroup:
         fill_value = np.zeros((), array.dtype) if array.fill_value is None else array.fill_value
         chunks = (array[key] for key in itertools.product(*axes))
         return any((pd.notnull(chunk) & (chunk != fill_value)).any() for chunk in chunks)
+
+
+def read_zarr_group(store: Store, path: str, zarr_format: Any = None) -> StoredGroup:
+    """From the nodes' own metadata, since a consolidated copy may be stale."""
+    options: Any = {"zarr_format": zarr_format, "use_consolidated": False}
+    group = zarr.open_group(store, path=path.lstrip("/"), mode="r+", **options)
+    as_mask = group.metadata.zarr_format == 2
+    return StoredGroup(xr.backends.ZarrStore(group, "r+", use_zarr_fill_value_as_mask=as_mask))
+
+
+def open_zarr_group(store: Store, path: str) -> StoredGroup | None:
+    """`None` if `path` is no group."""
+    with contextlib.suppress(FileNotFoundError, ContainsArrayError):
+        return read_zarr_group(store, path)
+    return None

@@ -17,6 +17,7 @@ from typing import Any
 import xarray as xr
 from xarray.backends import writers
 from xarray.backends.common import ArrayWriter, _normalize_path
+from xarray.backends.h5netcdf_ import H5NetCDFArrayWrapper
 from xarray.core.utils import is_remote_uri
 
 from hashfold.arrays.compat.xarray_hooks import Original, install_hook, is_lazy
@@ -30,9 +31,10 @@ from hashfold.arrays.output.computing import (
     list_all_variables,
 )
 from hashfold.arrays.output.deferred_writes import wait_for_submitted_writes
-from hashfold.arrays.output.local_zarr import write_staged_store
+from hashfold.arrays.output.enclosing_store import split_store_path
+from hashfold.arrays.output.local_zarr import write_staged_store, write_unstaged_store
 from hashfold.arrays.output.staged_files import defer_file, finish_deferred_write, stage_files
-from hashfold.arrays.output.value_hooks import is_staged
+from hashfold.arrays.output.value_hooks import is_checked, is_staged
 
 WRITABLE_TYPES = (xr.Dataset, xr.DataArray, xr.DataTree)
 
@@ -134,6 +136,30 @@ def write_netcdf(original: Original, item: Any, /, *args: Any, **options: Any) -
     return create_result(options, None)
 
 
+class FlushedArray(H5NetCDFArrayWrapper):
+    """HDF5 writes a dataset's buffer when that is closed, and h5py only prints an error there."""
+
+    def __setitem__(self, key: Any, value: Any) -> None:
+        with self.datastore.lock:
+            variable = self.get_array(needs_lock=False)  # type: ignore[no-untyped-call]
+            # This reference keeps the dataset open until it is flushed.
+            dataset = variable._h5ds
+            variable[key] = value
+            dataset.flush()
+            if self.datastore.autoclose:
+                self.datastore.close(needs_lock=False)
+
+
+@install_hook("prepare_variable", xr.backends.H5NetCDFStore)
+def prepare_flushed_variable(
+    original: Original, store: Any, name: str, *args: Any, **options: Any
+) -> Any:
+    target, source = original(store, name, *args, **options)
+    if is_staged.get():
+        target = FlushedArray(name, store)  # type: ignore[no-untyped-call]
+    return target, source
+
+
 @install_hook("delayed_close_after_writes", writers)
 def close_deferred_store(original: Original, writes: Any, store: Any) -> Any:
     """xarray reopens a `DataTree`'s file to sync it, and HDF5's lock then excludes the workers."""
@@ -187,8 +213,8 @@ def write_remote_zarr(
     if target.is_session() and is_deferred(item, options) and not is_large:
         # The caller commits the session, after the tasks or, for a template, without them.
         computed = compute_object(item, compute_into_memory)
-        with set_variable(is_staged, True):
-            return original(computed, **options)
+        write_store = functools.partial(original, computed)
+        return write_unstaged_store(write_store, options, *target.stage_session())
     is_streamed = is_large or (lazy_bytes > 0 and target.is_in_bucket())
     computed = compute_object(item, compute_on_cluster if is_streamed else compute_into_memory)
     store_options = dict(options.get("chunkmanager_store_kwargs") or {})
@@ -206,10 +232,14 @@ def write_remote_zarr(
 def write_zarr(original: Original, item: Any, /, *args: Any, **options: Any) -> Any:
     """A large result stays out of memory."""
     options = bind_options(original, item, *args, **options)
-    is_nested = zarr_output.current_writer.get() is not None
+    is_nested = is_checked()
     if is_nested or not (has_results(item) or remote_targets.is_repository_url(options)):
-        if not is_nested and isinstance(path := _normalize_path(options.get("store")), str):
-            wait_for_submitted_writes(Path(path).resolve())
+        if (
+            not is_nested
+            and isinstance(path := _normalize_path(options.get("store")), str)
+            and not is_remote_uri(path)
+        ):
+            wait_for_submitted_writes(split_store_path(Path(path))[0].resolve())
         return original(item, **options)
     target, storage_options = options.get("store"), options.get("storage_options")
     if (remote := remote_targets.find_target(target, storage_options)) is not None:
@@ -219,12 +249,12 @@ def write_zarr(original: Original, item: Any, /, *args: Any, **options: Any) -> 
     computed = compute_object(item, compute_on_cluster if is_streamed else compute_into_memory)
     store_options = options.get("chunkmanager_store_kwargs") or {}
     scheduler = get_dask_scheduler(computed, store_options)
+    write_store = functools.partial(original, computed)
     defers_writes = not is_streamed and is_deferred(computed, options)
     if not (defers_writes or (not is_streamed and is_distributed(scheduler))):
         store_options = {**store_options, "scheduler": choose_local_scheduler(scheduler)}
     elif not isinstance(zarr_output.open_target(target, storage_options)[0], Path):
-        with set_variable(is_staged, True):
-            return original(computed, **options)
+        return write_unstaged_store(write_store, options, *zarr_output.stage_store(options))
     overrides = {"compute": not defers_writes, "chunkmanager_store_kwargs": store_options}
     omits_chunks = may_omit_chunks(computed, options)
     # Other programs fill a template, and may omit chunks.
@@ -232,6 +262,5 @@ def write_zarr(original: Original, item: Any, /, *args: Any, **options: Any) -> 
     # An earlier write's manifest may list the chunks of a deferred one.
     if writes_all_chunks or (defers_writes and not omits_chunks):
         overrides["write_empty_chunks"] = True
-    write_store = functools.partial(original, computed)
     result = write_staged_store(write_store, options | overrides, writes_all_chunks)
     return result if defers_writes else create_result(options, result)

@@ -19,6 +19,7 @@ from hashfold.arrays.compat.zarr_event_loop import sync
 from hashfold.arrays.input import icechunk_session
 from hashfold.arrays.input.icechunk_session import ChunkObject, RepositoryLocation
 from hashfold.arrays.output.computing import has_results
+from hashfold.arrays.output.postcondition import check_staged_store
 from hashfold.arrays.output.process_locks import lock_name
 from hashfold.arrays.output.remote_writer import LazyChunks, RemoteStore, connect_nodes
 from hashfold.arrays.output.staged_store import (
@@ -147,6 +148,7 @@ class SessionStore(RemoteStore):
         self._session.merge(earlier_session)
 
     def publish_changes(self, chunks: LazyChunks) -> None:
+        check_staged_store(self)
         objects = self._write_node_chunks(chunks)
         self.lock_target()
         self._check_documents()

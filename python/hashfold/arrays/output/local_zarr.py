@@ -7,10 +7,45 @@ from typing import Any
 import zarr
 from zarr.storage import StorePath
 
+from hashfold.arrays.compat.zarr_event_loop import sync
 from hashfold.arrays.expressions.storage import set_variable
+from hashfold.arrays.input.icechunk_session import is_icechunk_store
 from hashfold.arrays.output import zarr_output
+from hashfold.arrays.output.postcondition import check_staged_store
 from hashfold.arrays.output.staged_directory import StagedDirectory
+from hashfold.arrays.output.staged_store import StagedStore
+from hashfold.arrays.output.value_hooks import is_staged
 from hashfold.errors import ConcurrentWriteError
+
+
+def redirect_options(options: Mapping[str, Any], store: StagedStore, path: str) -> dict[str, Any]:
+    """Makes the call with `options` write to `path` in `store`.
+
+    xarray neither reads nor writes consolidated metadata, which may be stale.
+    """
+    location = StorePath(store, path) if path else store
+    options = {**options, "store": location, "storage_options": None, "consolidated": False}
+    # Zarr would create a new group, and its ancestors again, in its default format.
+    is_in_group = bool(path or (options.get("group") or "").strip("/"))
+    has_format_2 = not sync(store.exists("zarr.json")) and not is_icechunk_store(store.target)
+    has_format_2 = has_format_2 and sync(store.exists(".zgroup"))
+    if is_in_group and has_format_2 and options.get("zarr_format") is None:
+        options["zarr_format"] = 2
+    return options
+
+
+def write_unstaged_store(
+    write_store: Callable[..., Any], options: Mapping[str, Any], store: StagedStore, path: str
+) -> Any:
+    """For tasks that must write to the target of `store`. A trial makes any refusal first."""
+    with set_variable(is_staged, True):
+        try:
+            trial_options = redirect_options(options, store, path)
+            write_store(**trial_options | {"compute": False})
+            check_staged_store(store)
+        finally:
+            store.abort_changes()
+        return write_store(**{**options, "zarr_format": trial_options.get("zarr_format")})
 
 
 def write_staged_store(
@@ -31,15 +66,19 @@ def write_once(
     holds_lock: bool,
 ) -> Any:
     """Without `holds_lock`, other writers are excluded only from the commit."""
-    store, path = zarr_output.stage_store(options.get("store"), options.get("storage_options"))
-    overrides = {"store": StorePath(store, path) if path else store, "storage_options": None}
+    store, path = zarr_output.stage_store(options)
     try:
         if holds_lock:
             store.lock_target()
         writer = zarr_output.ZarrWriter(store, writes_all_chunks)
         writer.writes_template = not options["compute"]
+        is_update = options.get("mode") == "r+" or (
+            options.get("mode") is None and options.get("region") is not None
+        )
+        if options.get("consolidated") in (None, True) and not is_update:
+            writer.consolidated_path = path
         with set_variable(zarr_output.current_writer, writer):
-            result = write_store(**{**options, **overrides})
+            result = write_store(**redirect_options(options, store, path))
         writer.finish_writes()
     except BaseException:
         store.abort_changes()

@@ -11,11 +11,16 @@ import numpy as np
 import xarray as xr
 from numpy.typing import NDArray
 
-from hashfold.arrays.input.combining import differs_by_rounding, find_calendar, normalize_attribute
+from hashfold.arrays.input.combining import MAX_TIME_ROUNDING, find_calendar, normalize_attribute
 from hashfold.arrays.input.conventions import PACKING_ATTRIBUTES
 from hashfold.arrays.output.appending import list_coordinate_names
 from hashfold.arrays.output.encodings import apply_encoding, create_time_coder, get_calendar
 from hashfold.arrays.output.groups import StoredGroup
+from hashfold.arrays.output.references import (
+    REFERENCE_ATTRIBUTES,
+    find_reference,
+    find_renamed_coordinate,
+)
 from hashfold.errors import InvalidInputError
 
 # Of labels that may have passed through `float32`.
@@ -61,19 +66,32 @@ def are_labels_close(stored: xr.Variable, new: xr.Variable, is_index: bool) -> b
     if stored.shape != new.shape or not stored.dtype.kind == new.dtype.kind == "f":
         return bool(stored.equals(new))
     values = stored.values
-    tolerance = LABEL_TOLERANCE * np.abs(values).max(where=np.isfinite(values), initial=0)
+    magnitudes = np.abs(values[np.isfinite(values)])
+    # A label near 0 has the error of the others from which it was computed.
+    tolerance = LABEL_TOLERANCE * np.fmax(
+        np.abs(values), np.median(magnitudes) if magnitudes.size else 0
+    )
     # The magnitude of a time depends on its reference date.
     if " since " in str(stored.attrs.get("units")):
         tolerance *= LABEL_TOLERANCE
-    step_tolerance = 0
     if is_index and values.size > 1 and np.isfinite(step := np.abs(np.diff(values)).min()):
-        step_tolerance = step / 100
-        tolerance = min(tolerance + step_tolerance, step / 4)
+        tolerance = np.minimum(tolerance, step / 4)
     if stored.dtype.itemsize == new.dtype.itemsize == 8 and not (
         is_rounded_to_single(values, new.values) or is_rounded_to_single(new.values, values)
     ):
-        tolerance = min(tolerance, MAX_DOUBLE_LABEL_ERROR + step_tolerance)
-    return np.allclose(values, new.values, rtol=0, atol=tolerance, equal_nan=True)
+        tolerance = np.minimum(tolerance, MAX_DOUBLE_LABEL_ERROR)
+    return np.allclose(
+        values, new.values, rtol=0, atol=np.nan_to_num(tolerance, posinf=0), equal_nan=True
+    )
+
+
+def are_times_close(stored: xr.Variable, new: xr.Variable) -> bool:
+    """Floating-point times decode with errors that depend on their dtype and reference date."""
+    errors = np.abs(np.ravel(new.values) - np.ravel(stored.values)).astype("m8[ns]")
+    return bool((errors <= MAX_TIME_ROUNDING.to_timedelta64()).all()) or (
+        np.dtype(new.encoding.get("dtype")).kind == "f"
+        and new.equals(apply_encoding(stored, new.encoding))
+    )
 
 
 def decode_labels(
@@ -109,9 +127,8 @@ def has_same_labels(raw: xr.Variable, new: xr.Variable, is_index: bool) -> bool:
             is_rounded and stored.equals(apply_encoding(new, stored.encoding))
         ):
             return True
-        # Floating-point times decode with errors that depend on their reference date.
         if stored.shape == new.shape and get_calendar(stored):
-            return differs_by_rounding(new.values.ravel(), stored.values.ravel())
+            return are_times_close(stored, new)
     return False
 
 
@@ -140,6 +157,10 @@ class LabelCheck:
     def _list_kept_variables(self, label_name: Hashable, is_index: bool) -> list[str]:
         """Those that have the coordinate `label_name`, and values that the write leaves."""
         groups = self.group.iterate_inheriting_groups(label_name) if is_index else [self.group]
+        # Zeros are values, unless their labels are unwritten too, as in a template.
+        has_labels = label_name not in self.group.variables or self.group.has_values(
+            label_name, self.region
+        )
         return [
             str(path.relative_to(self.group.path))
             for group in groups
@@ -147,6 +168,7 @@ class LabelCheck:
             if name != label_name and (path := group.path / str(name)) not in self.replaced_paths
             if label_name in list_label_names(variable, group) and variable.dims[:1] != (name,)
             if group.has_values(name, self.region)
+            or (has_labels and not group.has_fill_marker(name))
         ]
 
     def _check_coordinate(self, name: Hashable, new: xr.Variable) -> None:
@@ -209,6 +231,36 @@ class LabelCheck:
                 "reproject the new data, rename its grid mapping, or write to another group"
             )
 
+    def _changes_reference(self, name: Hashable, key: str) -> bool:
+        """Whether the attribute `key` of the variable `name` names other labels than it did."""
+        stored_name = find_reference(self.group.variables[name], key)
+        new_name = find_reference(self.variables[name], key)
+        stored, new = self.group.variables.get(stored_name), self.variables.get(new_name)
+        if stored is None or new is None or stored_name == new_name:
+            return False
+        if key == "grid_mapping":
+            return not has_same_projection(stored.attrs, new.attrs)
+        return not has_same_labels(stored.isel(self.region, missing_dims="ignore"), new, False)
+
+    def _check_references(self, name: Hashable) -> None:
+        """A variable that is replaced gets the new references, and any other keeps its own."""
+        is_index = self.variables[name].dims == (name,)
+        for key in REFERENCE_ATTRIBUTES:
+            if self._changes_reference(name, key) and (
+                not self.replaces_units or self._list_kept_variables(name, is_index)
+            ):
+                raise InvalidInputError(
+                    f"variable {name!r} has another {key!r} in the output than in the new data; "
+                    "align the new data with the output, or write to another group"
+                )
+        if self.group.is_zarr and (
+            names := find_renamed_coordinate(name, self.group.variables, self.variables)
+        ):
+            raise InvalidInputError(
+                f"variable {name!r} has the coordinate {names[0]!r} in the output, but "
+                f"{names[1]!r} in the new data; pass both coordinates, or write to another group"
+            )
+
     def check_labels(self) -> None:
         label_names = set[Hashable](self.omitted_indexes).union(
             *(list_label_names(item, self.group) for item in self.group.variables.values())
@@ -220,3 +272,4 @@ class LabelCheck:
             if name in self.group.variables:
                 self._check_units(name, new)
                 self._check_grid_mapping(name, new)
+                self._check_references(name)

@@ -127,6 +127,9 @@ class RemoteTarget:
     def is_session(self) -> bool:
         return is_icechunk_store(self._location.store)
 
+    def stage_session(self) -> tuple[SessionStore, str]:
+        return SessionStore(self._location.store), self._location.path
+
     def is_in_bucket(self) -> bool:
         store: Any = self._location.store
         if self.is_session():

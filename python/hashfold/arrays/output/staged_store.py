@@ -206,15 +206,41 @@ class StagedStore(Store):
     def _acquire_lock(self) -> contextlib.AbstractContextManager[None]:
         raise NotImplementedError
 
-    def lock_target(self) -> None:
-        """Excludes this package's other writers, as far as the store allows."""
-        if self._target_lock is None:
-            self._target_lock = contextlib.ExitStack()
-            self._target_lock.enter_context(self._acquire_lock())
+    def lock_target(self) -> bool:
+        """Excludes this package's other writers, as far as the store allows.
+
+        Returns `False` if it has done so before.
+        """
+        if self._target_lock is not None:
+            return False
+        self._target_lock = contextlib.ExitStack()
+        self._target_lock.enter_context(self._acquire_lock())
+        return True
 
     def unlock_target(self) -> None:
         if self._target_lock is not None:
             self._target_lock.close()
+
+    def is_cleared(self, path: str) -> bool:
+        return is_under(path, self._cleared_prefixes)
+
+    def list_changed_nodes(self) -> Set[str]:
+        """The paths of the groups and arrays whose metadata this write changes."""
+        keys = [key for key in self._staged_keys if key.rpartition("/")[2] in METADATA_NAMES]
+        return self._cleared_prefixes | {
+            key.rpartition("/")[0]
+            for key in keys
+            if read_bytes(self._staged, key) != self._base_documents.get(key)
+        }
+
+    def check_created_nodes(self) -> None:
+        """This write has checked nothing of a node that another writer has created meanwhile."""
+        for key in self._staged_keys:
+            is_new = key.rpartition("/")[2] in METADATA_NAMES and not self._base_documents.get(key)
+            if is_new and not self._is_hidden(key) and sync(self.target.exists(key)):
+                raise ConcurrentWriteError(
+                    f"another writer created {self}/{key} during this write; repeat the write"
+                )
 
     def _list_updated_chunks(self) -> Set[str]:
         return self._read_hashes.keys() & (self._staged_keys | self._deleted_keys)
@@ -261,10 +287,27 @@ class StagedStore(Store):
         apply_to_keys(merge_key, sorted(documents, key=rank_key))
         for key in documents if changed_keys else ():
             if has_consolidated_metadata(key, documents[key]):
-                path, _, name = key.rpartition("/")
-                # Zarr has already warned once that version 3 does not specify this metadata.
-                with warnings.catch_warnings(action="ignore"):
-                    zarr.consolidate_metadata(self, path, 3 if name == "zarr.json" else 2)
+                self._consolidate_group(key.rpartition("/")[0])
+
+    def _consolidate_group(self, path: str) -> None:
+        # Zarr warns that version 3 does not specify this metadata, which xarray writes by default.
+        with warnings.catch_warnings(action="ignore"):
+            zarr.consolidate_metadata(self, path)
+
+    def consolidate_metadata(self, requested_path: str | None) -> None:
+        """Of the group `requested_path`, and of each whose stored copy this write outdates."""
+
+        def is_consolidated(path: str) -> bool:
+            keys = (f"{path}/{name}".lstrip("/") for name in ("zarr.json", ".zmetadata"))
+            documents = ((key, read_bytes(self.target, key)) for key in keys)
+            return any(item and has_consolidated_metadata(key, item) for key, item in documents)
+
+        ancestors = {path for node in self.list_changed_nodes() for path in list_prefixes(node)}
+        paths = {path for path in ancestors if not self.is_cleared(path) and is_consolidated(path)}
+        if requested_path is not None and self.supports_consolidated_metadata:
+            paths.add(requested_path)
+        for path in sorted(paths, reverse=True):
+            self._consolidate_group(path)
 
     def commit_changes(self) -> None:
         raise NotImplementedError

@@ -16,8 +16,10 @@ from xarray.backends.common import AbstractWritableDataStore, WritableCFDataStor
 
 from hashfold.arrays.compat.xarray_hooks import Original, install_hook
 from hashfold.arrays.expressions.storage import set_variable
+from hashfold.arrays.input.conventions import PACKING_ATTRIBUTES, find_default_fill_value
 from hashfold.arrays.output import appending, encodings, zarr_output
 from hashfold.arrays.output.groups import StoredGroup, decode_attributes, inherit_time_attributes
+from hashfold.arrays.output.references import merge_references
 from hashfold.arrays.output.relabeling import LabelCheck, has_same_labels, has_same_units
 from hashfold.arrays.output.round_trip import RoundTrip
 from hashfold.arrays.planning.results import COMPUTATION_ATTRIBUTE
@@ -39,7 +41,7 @@ class EncodingContext(NamedTuple):
 
 # Set during a checked call of a backend's `store`.
 _encoding_context: ContextVar[EncodingContext | None] = ContextVar("encoding_context", default=None)
-# The paths of the variables of the `DataTree` that is being written.
+# The relative paths of the variables of the `DataTree` that is being written.
 _tree_paths: ContextVar[Collection[PurePosixPath]] = ContextVar("tree_paths", default=())
 # The indexes that xarray has just dropped from the dataset of a region write.
 _region_indexes: ContextVar[Variables | None] = ContextVar("region_indexes", default=None)
@@ -74,7 +76,7 @@ def remove_inexact_computations(variables: Mapping[Any, xr.Variable]) -> dict[An
 def write_tree(original: Original, tree: xr.DataTree, /, *args: Any, **options: Any) -> Any:
     """A parent's coordinate may change if the same call replaces its children's variables."""
     paths = {
-        PurePosixPath("/", path, str(name))
+        PurePosixPath(path, str(name))
         for path, node in tree.subtree_with_keys
         for name in node.variables
     }
@@ -91,7 +93,8 @@ def resolve_region(original: Original, store: Any, dataset: xr.Dataset) -> Any:
 
 
 def list_replaced_paths(group: StoredGroup, variables: Variables) -> set[PurePosixPath]:
-    return {*_tree_paths.get(), *(group.path / str(name) for name in variables)}
+    tree_paths = (group.base_path / path for path in _tree_paths.get())
+    return {*tree_paths, *(group.path / str(name) for name in variables)}
 
 
 def list_requested_encodings(
@@ -122,6 +125,17 @@ def get_final_attributes(store: Any, encoded: xr.Variable, stored: xr.Variable |
     return stored.attrs | new
 
 
+def add_default_fill_value(given: xr.Variable, dtype: Any, attributes: dict[Any, Any]) -> None:
+    """Readers mask it in a NetCDF variable without a `_FillValue`.
+
+    In values that are still packed, and as a float, it can only mean a missing value.
+    """
+    has_numbers = given.dtype.kind in "iuf" and not given.attrs.keys() & PACKING_ATTRIBUTES
+    default = find_default_fill_value(dtype, attributes) if dtype.kind in "iu" else None
+    if has_numbers and default is not None:
+        attributes["_FillValue"] = default
+
+
 @install_hook("encode", WritableCFDataStore, xr.backends.ZarrStore)
 def encode_variables(original: Original, store: Any, variables: Variables, attributes: Any) -> Any:
     encoded, attributes = original(store, variables, attributes)
@@ -136,6 +150,8 @@ def encode_variables(original: Original, store: Any, variables: Variables, attri
     for name, given in variables.items():
         dtype = context.stored.get(name, encoded[name]).dtype
         requested = context.requested_encodings.get(name, {})
+        if not isinstance(store, xr.backends.ZarrStore):
+            add_default_fill_value(given, dtype, final_attributes[name])
         check = RoundTrip(name, given.attrs, dtype, final_attributes[name], requested)
         encoded[name] = check.check_variable(given, encoded[name])
         if name in context.stored and encoded[name].ndim > given.ndim:
@@ -226,9 +242,11 @@ def store_zarr_variables(
         if store._mode != "w":
             check = describe_zarr_write(group, variables)
             check.check_labels()
-            variables = check.variables
+            if (writer := zarr_output.current_writer.get()) is not None:
+                writer.label_checks.append(check)
         if store._append_dim is not None:
             appending.prepare_append(store, variables)
+            variables = appending.omit_ignored_variables(store, variables)
         requested = list_requested_encodings(variables, attributes, check_encoding_set)
         context = EncodingContext(stored_variables, requested)
     variables = remove_inexact_computations(variables)
@@ -249,21 +267,22 @@ def replaces_units(store: Any) -> bool:
     return store._append_dim is None and store._write_region is None and store._mode != "r+"
 
 
-def update_stored_units(store: Any, variables: Any, existing: Mapping[Any, Any]) -> None:
+def update_stored_attributes(store: Any, variables: Any, existing: Mapping[Any, Any]) -> None:
     """After `variables` were written to the Zarr `store`, which had the arrays `existing`."""
     if (context := _encoding_context.get()) is None or not replaces_units(store):
         return
     group = store.zarr_group
     for name in existing.keys() & variables.keys() & context.stored.keys():
-        new = variables[name].attrs
+        stored, new = context.stored[name].attrs, variables[name]
+        changes = merge_references(stored, new)
+        units = str(new.attrs.get("units", ""))
         # Times are written in the stored units and calendar.
-        if not (
-            " since " in str(new.get("units")) or has_same_units(context.stored[name].attrs, new)
+        if (
+            units
+            and " since " not in units
+            and not (stored.get("units") and has_same_units(stored, new.attrs))
         ):
-            zarr_output.set_attribute(
-                group.store,
-                existing[name].path,
-                group.metadata.zarr_format,
-                "units",
-                str(new["units"]),
-            )
+            changes["units"] = units
+        for key, value in changes.items():
+            path, zarr_format = existing[name].path, group.metadata.zarr_format
+            zarr_output.set_attribute(group.store, path, zarr_format, key, value)

@@ -9,8 +9,9 @@ from xarray.backends.common import ArrayWriter
 
 from hashfold.arrays.compat.xarray_hooks import Original, install_hook, is_lazy
 from hashfold.arrays.output import zarr_output
+from hashfold.arrays.output.lost_chunks import check_lost_chunks
 from hashfold.arrays.output.staged_store import format_encoding
-from hashfold.arrays.output.value_hooks import update_stored_units
+from hashfold.arrays.output.value_hooks import update_stored_attributes
 from hashfold.arrays.planning.results import (
     COMPUTATION_ATTRIBUTE,
 )
@@ -66,6 +67,9 @@ def write_zarr_variables(
         for name, variable in variables.items()
         if name in existing and COMPUTATION_ATTRIBUTE in {*existing[name].attrs, *variable.attrs}
     ]
+    for name in existing.keys() & variables.keys():
+        if store._mode != "a-" or store._append_dim in variables[name].dims:
+            check_lost_chunks(store, existing[name], variables[name])
     if writer is not None:
         writer.writes_region = store._write_region is not None
         writer.store.encodings |= {
@@ -110,7 +114,7 @@ def write_zarr_variables(
             writer.attribute_changes.append(change)
         else:
             zarr_output.set_computation(group.store, *change)
-    update_stored_units(store, variables, existing)
+    update_stored_attributes(store, variables, existing)
 
 
 @install_hook("add", ArrayWriter)

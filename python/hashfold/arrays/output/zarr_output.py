@@ -10,6 +10,7 @@ from collections import deque
 from collections.abc import Mapping
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextvars import ContextVar, copy_context
+from dataclasses import replace
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -29,6 +30,10 @@ from hashfold.arrays.expressions.nodes import Expression, Reduction, Tiled
 from hashfold.arrays.expressions.rechunking import set_boundaries
 from hashfold.arrays.input.icechunk_session import is_icechunk_store
 from hashfold.arrays.input.zarr_store import MANIFEST_NAME
+from hashfold.arrays.output.enclosing_store import split_store_path
+from hashfold.arrays.output.groups import open_zarr_group
+from hashfold.arrays.output.postcondition import check_staged_store
+from hashfold.arrays.output.relabeling import LabelCheck
 from hashfold.arrays.output.shared_chunks import Region
 from hashfold.arrays.output.staged_directory import StagedDirectory
 from hashfold.arrays.output.staged_memory_store import StagedMemoryStore
@@ -40,6 +45,7 @@ from hashfold.arrays.output.staged_store import (
 from hashfold.arrays.planning.planner import Plan, Tile, get_tile_slices
 from hashfold.arrays.planning.results import COMPUTATION_ATTRIBUTE
 from hashfold.client import Client, get_default_client
+from hashfold.errors import ConcurrentWriteError, InvalidInputError
 
 # Smaller results are computed into memory, and written by xarray alone.
 MIN_STREAMED_BYTES = 64 << 20
@@ -177,9 +183,13 @@ def open_target(store: Any, storage_options: Mapping[str, Any] | None) -> tuple[
     return location.store, location.path
 
 
-def stage_store(store: Any, storage_options: Mapping[str, Any] | None) -> tuple[StagedStore, str]:
-    target, path = open_target(store, storage_options)
-    return StagedDirectory(target) if isinstance(target, Path) else StagedMemoryStore(target), path
+def stage_store(options: Mapping[str, Any]) -> tuple[StagedStore, str]:
+    """`options` are those of `to_zarr`. Also returns the path in the store that they name."""
+    target, path = open_target(options.get("store"), options.get("storage_options"))
+    if not isinstance(target, Path):
+        return StagedMemoryStore(target), path
+    root, group_path = split_store_path(target, options.get("zarr_format"))
+    return StagedDirectory(root), f"{group_path}/{path}".strip("/")
 
 
 class ZarrWriter:
@@ -196,6 +206,10 @@ class ZarrWriter:
         self.attribute_changes: list[tuple[str, int, str]] = []
         # Whether Dask writes some chunks later. See `deferred_writes`.
         self.writes_template = False
+        # The group whose metadata the call consolidates.
+        self.consolidated_path: str | None = None
+        # Those that have passed, for the groups as this write read them.
+        self.label_checks: list[LabelCheck] = []
 
     def choose_encoding(self, zarr_format: int) -> dict[str, Any]:
         """The defaults of a new lazy array."""
@@ -231,16 +245,32 @@ class ZarrWriter:
             self._write_tiles(get_default_client())
         if isinstance(self.store, StagedDirectory):
             self.store.load_worker_changes()
-        self.store.lock_target()
+        if self.store.lock_target():
+            self.store.check_created_nodes()
+            self._repeat_label_checks()
         self.store.merge_metadata()
         self.store.check_fixed_arrays()
         self.store.check_updated_chunks()
         for path, zarr_format, hash in self.attribute_changes:
             set_computation(self.store, path, zarr_format, "" if self.writes_template else hash)
+        check_staged_store(self.store)
+        self.store.consolidate_metadata(self.consolidated_path)
         if isinstance(self.store, StagedDirectory) and self.writes_template:
             self.store.publish_template(self.writes_region)
         else:
             self.store.commit_changes()
+
+    def _repeat_label_checks(self) -> None:
+        """On the groups as they are under the lock."""
+        for check in self.label_checks:
+            path = check.group.store.zarr_group.path
+            if not self.store.is_cleared(path) and (
+                group := open_zarr_group(self.store.target, path)
+            ):
+                try:
+                    replace(check, group=group).check_labels()
+                except InvalidInputError as error:
+                    raise ConcurrentWriteError(f"after another write, {error}") from None
 
     def _write_tiles(self, client: Client) -> None:
         roots = list(map(plan_client_tiles, self._writes))
