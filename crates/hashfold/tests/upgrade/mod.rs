@@ -15,7 +15,6 @@ use std::process::Command;
 
 const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/upgrade");
 const FORMAT_FILE: &str = "format.hashfold-store-6";
-const NODE_COUNT: usize = 7;
 
 /// Declares a module for each release, with a test for each check.
 macro_rules! declare_release_tests {
@@ -55,7 +54,8 @@ declare_release_tests!(
     release_e766293: "e766293",
     release_437c4ec: "437c4ec",
     release_a405c0b: "a405c0b",
-    release_c489607: "c489607"
+    release_c489607: "c489607",
+    release_84dff27: "84dff27"
 );
 
 /// The contents of `expected.json`. A token's name is `None` for the operator.
@@ -124,8 +124,17 @@ impl Fixture {
         let path = format!("{FIXTURE_DIRECTORY}/{release}.tar.xz");
         command.args(["-xJf", &path]).current_dir(workspace.get_path(""));
         assert!(command.status().expect("tar and xz are installed").success());
+        // Otherwise the cluster counts as a copy, and gets new ports.
+        if workspace.get_path("cluster/origin").exists() {
+            let origin = workspace.get_path("cluster").canonicalize().unwrap();
+            workspace.write_file("cluster/origin", origin.as_os_str().as_encoded_bytes());
+        }
         let expected = serde_json::from_slice(&workspace.read_file("expected.json")).unwrap();
         Self { cluster: Cluster::from_stopped_nodes(workspace), expected }
+    }
+
+    fn count_nodes(&self) -> usize {
+        self.cluster.list_nodes().len()
     }
 
     fn get_store_path(&self, index: usize) -> PathBuf {
@@ -143,7 +152,7 @@ impl Fixture {
 
     /// The nodes that replaced their control logs, in a restore or as new disks.
     fn count_admitted_nodes(&self) -> usize {
-        let paths = (0..NODE_COUNT).map(|index| format!("cluster/logs/node-{index}.log"));
+        let paths = (0..self.count_nodes()).map(|index| format!("cluster/logs/node-{index}.log"));
         let logs = paths.map(|path| self.cluster.workspace.read_file(&path));
         logs.filter(|log| String::from_utf8_lossy(log).contains("admitted to the cluster")).count()
     }
@@ -269,7 +278,7 @@ fn check_first_start(fixture: Fixture) {
     fixture.cluster.restart();
     fixture.check_everything();
     assert_eq!(fixture.count_admitted_nodes(), 0);
-    for index in 0..NODE_COUNT {
+    for index in 0..fixture.count_nodes() {
         // An earlier release starts only on a directory with its own file or without any `format.*`.
         for name in (1..=5).map(|version| format!("format.hashfold-store-{version}")) {
             assert!(!fixture.get_store_path(index).join(name).exists());
@@ -285,7 +294,7 @@ fn check_restore(fixture: Fixture) {
     directory.save().unwrap();
     fixture.cluster.expect_success(&["cluster", "restore"]);
     fixture.cluster.restart();
-    assert_eq!(fixture.count_admitted_nodes(), NODE_COUNT);
+    assert_eq!(fixture.count_admitted_nodes(), fixture.count_nodes());
     fixture.check_queries();
     fixture.check_uploads();
     fixture.check_unfinished_job();
@@ -302,14 +311,15 @@ fn check_bundles(fixture: Fixture) {
 
 fn check_packs(fixture: Fixture) {
     fixture.cluster.restart();
-    fixture.cluster.kill_nodes(&[0, 3, 5]);
+    let minority = [0, 3, 5, 7, 9, 11, 13];
+    fixture.cluster.kill_nodes(&minority[..(fixture.count_nodes() - 1) / 2]);
     let [result, status] = &fixture.expected.unfinished_job[..] else { panic!("one output") };
     let output = fixture.run_command("unfinished", &["wait", get_text(status, "job")]);
     assert!(contains_value(&output.expect_status(0).find_record("result"), result));
 }
 
 fn check_crashes_during_first_start(fixture: Fixture) {
-    for index in 0..NODE_COUNT {
+    for index in 0..fixture.count_nodes() {
         for entry in fs::read_dir(fixture.get_store_path(index)).unwrap().map(Result::unwrap) {
             if entry.file_name().to_string_lossy().starts_with("objects.cache.") {
                 fs::remove_file(entry.path()).unwrap();

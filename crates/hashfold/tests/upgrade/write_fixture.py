@@ -23,7 +23,8 @@ from typing import Any
 Record = dict[str, Any]
 
 MODULE_DIRECTORY = Path(__file__).resolve().parents[4] / "procedures/modules"
-NODE_COUNT = 7
+# A stripe needs so many. The fixtures before 84dff27 have seven.
+NODE_COUNT = 16
 # Above the ports that tests use, since upgraded nodes first dial their old addresses.
 FIRST_PORT = 32_700
 # Each adds about 8 KB to the control log, whose first checkpoint is at 16 MiB.
@@ -47,6 +48,8 @@ class FixtureWriter:
 
     def run_command(self, token: str | None, *arguments: str, status: int = 0) -> list[Record]:
         environment = {"HASHFOLD_CLUSTER": "cluster", "HASHFOLD_FIRST_PORT": str(FIRST_PORT)}
+        # The unfinished job has more steps.
+        environment["HASHFOLD_MIN_PARTITIONED_STEPS"] = "64"
         if token:
             environment["HASHFOLD_TOKEN"] = self.tokens[token]
         command = [str(self.binary), "--json", *arguments]
@@ -178,6 +181,23 @@ class FixtureWriter:
         self.add_query(f"{name}-auditor", "put", f"{name}/blob", status=2)
         self.add_query(f"{name}-revoked", "jobs", status=2)
 
+    def write_waiver(self) -> None:
+        """Runs new steps while a minority is down, so that some have no reachable claims."""
+        self.create_token("waived", "waived", "submitter")
+        # A tenant without any payment has nothing to waive.
+        self.run_command("waived", "run", write_graph("paid", create_step("paid", "sum 1")))
+        for node in self.run_command(None, "cluster", "status")[NODE_COUNT // 2 + 1 :]:
+            os.kill(node["pid"], signal.SIGKILL)
+        leaves = [create_step(f"leaf-{i}", f"sum {i}", salt="waived") for i in range(300)]
+        root = create_step("root", "sum", *(leaf["name"] for leaf in leaves))
+        job = self.run_command("waived", "run", write_graph("waived", *leaves, root))[-1]["job"]
+        self.run_command(None, "cluster", "up", "--nodes", str(NODE_COUNT))
+        self.run_command(None, "cluster", "ok-to-stop", "--wait", "300")
+        if not any("waived" in record for record in self.run_command("waived", "usage")):
+            sys.exit("the job has no waiver")
+        self.add_query("waived", "wait", job)
+        self.add_query("waived", "usage")
+
     def start_unfinished_job(self) -> str:
         """Returns an accepted job that reads packed inputs after a step of several seconds."""
         self.create_token("unfinished", "unfinished", "submitter")
@@ -198,6 +218,9 @@ class FixtureWriter:
 
     def write_fixture(self, output_path: Path) -> None:
         self.create_token("filler", "filler", "submitter")
+        self.write_waiver()
+        # The uploads named `large` become stripes.
+        self.run_command(None, "cluster", "storage-policy", "--min-striped-size", "1MiB")
         self.write_history("checkpointed")
         self.fill_control_log()
         self.write_history("logged")
