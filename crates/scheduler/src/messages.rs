@@ -72,6 +72,8 @@ pub struct RunContext {
     pub is_arbitration: bool,
     /// An earlier run of the job may have executed the steps that this one finds recorded.
     pub is_resumed: bool,
+    /// The plan is divided among owners, so only a successor that has its layout may continue it.
+    pub is_partitioned: bool,
     /// Set in checks that replace a lost sample of thunks. It names the node that started them.
     pub resampling: Option<RunId>,
     /// The cluster's suspects when the job's run began. No outcome of the run relies on them.
@@ -133,6 +135,7 @@ impl RunContext {
             is_background: false,
             is_arbitration: false,
             is_resumed: false,
+            is_partitioned: false,
             resampling: None,
             suspects: Vec::new(),
             requires_bytes: false,

@@ -48,6 +48,8 @@ pub(crate) struct Candidate {
     /// It has not replied since it was unavailable, so it may have another `--memory` than the log says.
     pub is_memory_stale: bool,
     pub readiness: Readiness,
+    /// It is among the workers that the planner chooses from, which omit the slow ones.
+    pub is_plannable: bool,
 }
 
 impl Candidate {
@@ -77,7 +79,7 @@ pub enum WaitReason {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Decision {
-    /// The planner chooses among the ready workers that the step does not avoid.
+    /// The planner chooses among the plannable workers that the step does not avoid.
     Plan,
     Assign(NodeIndex),
     Wait(WaitReason),
@@ -187,7 +189,7 @@ pub(crate) fn place_step(
         return Decision::Assign(node);
     }
     if untried.clone().next().is_some() {
-        return match required == Resources::default() {
+        return match required == Resources::default() && untried.clone().any(|w| w.is_plannable) {
             true => Decision::Plan,
             false => Decision::Assign(select_large_worker(required, untried.collect(), turn)),
         };

@@ -109,11 +109,13 @@ impl WorkerSet {
             let since = self.refusals.get(node).map_or(now, |(_, since)| *since);
             (*node, Readiness::Unavailable { since })
         });
+        let planned_workers = self.list_ready_workers(now);
         let create_candidate = |(node, readiness)| {
             let capacity = self.capacities.get(&node).copied().unwrap_or(Resources::UNBOUNDED);
             let is_memory_stale =
                 matches!(self.refusals.get(&node), Some((Refusal::Unavailable, _)));
-            Candidate { node, capacity, is_memory_stale, readiness }
+            let is_plannable = planned_workers.binary_search_by_key(&node, |w| w.node).is_ok();
+            Candidate { node, capacity, is_memory_stale, readiness, is_plannable }
         };
         present.chain(absent).map(create_candidate).collect()
     }

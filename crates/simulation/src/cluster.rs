@@ -116,6 +116,10 @@ impl Settings {
         let drawn_scenario = Scenario::draw(random);
         let scenario = options.scenario.unwrap_or(drawn_scenario);
         let minority_size = random.draw_count(1..founder_count.div_ceil(2) as usize) as u32;
+        let mut scale = draw_scale_options(scale_seed);
+        if scenario == Scenario::TakeoverWithoutLayout {
+            scale.min_partitioned_step_count = 2;
+        }
         Self {
             scenario,
             founder_count,
@@ -134,7 +138,7 @@ impl Settings {
             ]),
             scale: ScaleOptions {
                 max_direct_member_count: random.choose_value([3, 24, 24]),
-                ..draw_scale_options(scale_seed)
+                ..scale
             },
             check_rate: random.choose_value([0.0, 0.01, 0.5]),
             failure_domain_count: random.choose_value(match scenario {

@@ -61,6 +61,8 @@ pub enum Scenario {
     WaitAfterReplacement,
     /// A job's coordinator is cut off and removed, and its process keeps running
     RemovedCoordinator,
+    /// A partitioned job loses its root twice, and the first successor reaches no owner
+    TakeoverWithoutLayout,
     /// One node reaches only the leader, and is never healed
     ReachesOnlyLeader,
     /// One node misses some of its peers, and is never healed
@@ -98,7 +100,7 @@ impl Scenario {
     /// The size of the cluster for which a script is written.
     pub(crate) fn find_founder_count(self) -> Option<u32> {
         match self {
-            Self::Growth | Self::RemovedCoordinator => Some(7),
+            Self::Growth | Self::RemovedCoordinator | Self::TakeoverWithoutLayout => Some(7),
             Self::Restore => Some(7),
             Self::FullDisks => Some(6),
             Self::SteadyChurn | Self::LostDomain => Some(16),

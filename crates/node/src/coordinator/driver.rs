@@ -403,11 +403,12 @@ impl RunDriver {
         let (local_node, capacities) =
             (self.coordinator.index, self.coordinator.control.get_capacities());
         let get_capacity = |node| capacities.get(&node).copied().unwrap_or(Resources::UNBOUNDED);
+        let mut substitutes = workers.iter().filter(|worker| {
+            worker.node != local_node && get_capacity(worker.node).covers(get_capacity(local_node))
+        });
+        // A step's check needs a second one.
         let has_substitute = prefers_dedication
-            && workers.iter().any(|worker| {
-                worker.node != local_node
-                    && get_capacity(worker.node).covers(get_capacity(local_node))
-            });
+            && substitutes.nth(usize::from(self.progress.context().executes_twice)).is_some();
         self.needs_local_worker |= prefers_dedication
             && !has_substitute
             && self.progress.find_wait_reason() == Some(WaitReason::LargerWorker);

@@ -3,8 +3,10 @@
 use super::channels::RunChannel;
 use super::partitions::AdoptedOwners;
 use super::{Coordinator, RunDriver, RunGoal};
+use crate::rpc::partitions::EndPartition;
 use crate::rpc::takeover::{AdoptRun, FindJobRuns, FoundRun, Replay};
 use crate::rpc::{CALL_TIMEOUT, EndRun};
+use futures::future::OptionFuture;
 use futures::stream::{FuturesUnordered, StreamExt};
 use hashfold_model::{JobId, NodeIndex, StepIndex, wire};
 use hashfold_scheduler::{
@@ -41,39 +43,68 @@ impl Drop for ChannelGuard {
 
 impl Coordinator {
     /// Sends `request` to every worker, and yields the replies as they arrive.
-    pub(super) fn call_workers<R: Rpc + Clone>(
+    fn call_workers<R: Rpc + Clone>(
         &self,
         request: R,
     ) -> impl futures::Stream<Item = (NodeIndex, R::Reply)> + Unpin {
-        let call_worker = |node| {
+        let workers = self.list_workers(&self.get_view());
+        self.call_nodes(workers.iter().map(|worker| worker.node).collect(), request)
+    }
+
+    pub(super) fn call_nodes<R: Rpc + Clone>(
+        &self,
+        nodes: Vec<NodeIndex>,
+        request: R,
+    ) -> impl futures::Stream<Item = (NodeIndex, R::Reply)> + Unpin {
+        let call_node = |node| {
             let call = self.transport.call(node, request.clone(), CALL_TIMEOUT);
             async move { Some((node, self.run_while_responsive(node, call).await?.ok()?)) }
         };
-        let workers = self.list_workers(&self.get_view());
-        FuturesUnordered::from_iter(workers.iter().map(|worker| call_worker(worker.node)))
-            .filter_map(std::future::ready)
+        FuturesUnordered::from_iter(nodes.into_iter().map(call_node)).filter_map(std::future::ready)
     }
 
-    /// The root partition of a plan that workers still execute, and that the run of `context` may
-    /// continue under `epoch`. It ends the other runs that it finds.
-    async fn find_earlier_run(&self, context: &RunContext, epoch: Epoch) -> Option<RunId> {
+    /// A run that workers still execute, and whose plan the run of `context` may continue under
+    /// `epoch`. It ends the other plans that it finds.
+    async fn find_earlier_run(&self, context: &RunContext, epoch: Epoch) -> Option<FoundRun> {
         let mut replies = self.call_workers(FindJobRuns(context.job));
         while let Some((node, mut runs)) = replies.next().await {
-            runs.retain(|run| run.epoch < epoch);
+            runs.retain(|run| run.owner.epoch < epoch);
             let is_usable = |run: &&FoundRun| {
                 run.context.suspects == context.suspects && !run.context.requires_whole_costs
             };
-            let latest = runs.iter().filter(is_usable).max_by_key(|run| (run.epoch, run.id));
-            let root_id = latest.map(|run| run.id.with_partition(ROOT_PARTITION));
-            for run in runs.iter().filter(|r| Some(r.id.with_partition(ROOT_PARTITION)) != root_id)
-            {
-                self.transport.send(node, EndRun { run: run.id, epoch: run.epoch });
+            let get_root_id = |run: &FoundRun| run.id.with_partition(ROOT_PARTITION);
+            let latest = runs.iter().filter(is_usable).max_by_key(|run| (run.owner.epoch, run.id));
+            let root_id = latest.map(get_root_id);
+            for run in runs.extract_if(.., |run| Some(get_root_id(run)) != root_id) {
+                self.end_found_run(node, &run, epoch);
             }
-            if root_id.is_some() {
-                return root_id;
+            if !runs.is_empty() {
+                return runs.pop();
             }
         }
         None
+    }
+
+    /// Ends `run` on `worker` and on its owner, for the root of `root_epoch`.
+    fn end_found_run(&self, worker: NodeIndex, run: &FoundRun, root_epoch: Epoch) {
+        let FoundRun { id: run, owner, .. } = *run;
+        if run.partition != ROOT_PARTITION {
+            self.transport.send(owner.node, EndPartition { run, root_epoch });
+        }
+        self.transport.send(worker, EndRun { run, epoch: owner.epoch });
+    }
+
+    /// Ends every partition of the plan of `root_id` that a worker has.
+    async fn end_plan(&self, job: JobId, root_id: RunId, root_epoch: Epoch) {
+        let mut replies = self.call_workers(FindJobRuns(job));
+        while let Some((node, runs)) = replies.next().await {
+            let is_part = |run: &&FoundRun| run.id.with_partition(ROOT_PARTITION) == root_id;
+            // A later root may have found the layout, and adopted the plan.
+            let is_earlier = |run: &&FoundRun| run.owner.epoch <= root_epoch;
+            for run in runs.iter().filter(is_part).filter(is_earlier) {
+                self.end_found_run(node, run, root_epoch);
+            }
+        }
     }
 
     /// Makes this node the owner of `run`. A worker that does not reply drops the run at its next
@@ -104,18 +135,38 @@ impl Coordinator {
     }
 
     /// For the root of `job_epoch`, once. It adopts the workers and owners of an earlier root, if any.
-    pub(crate) async fn adopt_job(&self, context: &RunContext, job_epoch: u32) -> Takeover {
+    ///
+    /// A `RunId` keeps the layout that it had at its first assignment, so that every message and replay
+    /// under it fits that layout. A successor that cannot continue the layout takes a new `RunId`.
+    pub(crate) async fn adopt_job(
+        &self,
+        context: &RunContext,
+        job_epoch: u32,
+        step_count: usize,
+    ) -> Takeover {
         let epoch = compute_first_epoch(job_epoch);
-        let Some(run) = self.find_earlier_run(context, epoch).await else {
+        let Some(found) = self.find_earlier_run(context, epoch).await else {
             return self.create_empty_takeover(job_epoch);
         };
-        let (takeover, owners) =
-            tokio::join!(biased; self.adopt_run(run, epoch), self.adopt_owners(run, epoch));
-        // A new split must not reuse the names of the earlier plan's partitions.
-        if owners.is_none() && takeover.replays.is_empty() {
-            return self.create_empty_takeover(job_epoch);
+        let (run, is_partitioned) =
+            (found.id.with_partition(ROOT_PARTITION), found.context.is_partitioned);
+        let adopting_owners =
+            OptionFuture::from(is_partitioned.then(|| self.adopt_owners(run, epoch, step_count)));
+        let (mut takeover, owners) =
+            tokio::join!(biased; self.adopt_run(run, epoch), adopting_owners);
+        let owners = owners.flatten();
+        takeover.discard_invalid_replays(step_count, |step| {
+            owners.as_ref().is_some_and(|owners| owners.is_remote(step))
+        });
+        if owners.is_some() || !is_partitioned && !takeover.replays.is_empty() {
+            return Takeover { owners, ..takeover };
         }
-        Takeover { owners, ..takeover }
+        if is_partitioned {
+            tracing::trace!(target: "mechanism", "takeover without a layout");
+        }
+        let (coordinator, job) = (self.clone(), context.job);
+        self.tasks.spawn(async move { coordinator.end_plan(job, run, epoch).await });
+        self.create_empty_takeover(job_epoch)
     }
 
     /// For the successor of an owner. `progress` is that of a new partition.
@@ -124,7 +175,9 @@ impl Coordinator {
         mut takeover: Takeover,
         mut progress: Progress,
     ) -> RunDriver {
-        let is_known = takeover.mark_known_steps(progress.graph().step_count());
+        let step_count = progress.graph().step_count();
+        takeover.discard_invalid_replays(step_count, |step| progress.is_import(step));
+        let is_known = takeover.mark_known_steps(step_count);
         // The record of an import settles nothing, but predicts the resolved keys of its consumers.
         let is_needed = |step| !is_known[step as usize];
         let lookups = self.start_lookups(progress.context(), progress.hashes(), is_needed);
@@ -162,19 +215,28 @@ impl RunDriver {
 impl Takeover {
     /// Whether the step belongs to the partition of another owner.
     pub fn is_remote(&self, step: StepIndex) -> bool {
-        self.owners
-            .as_ref()
-            .is_some_and(|owners| owners.layout.map.get_partition(step) != ROOT_PARTITION)
+        self.owners.as_ref().is_some_and(|owners| owners.is_remote(step))
+    }
+
+    /// Treats a worker as not adopted if its replay is of another graph or partition.
+    fn discard_invalid_replays(&mut self, step_count: usize, is_remote: impl Fn(StepIndex) -> bool) {
+        let exists = |step: StepIndex| (step as usize) < step_count;
+        self.replays.retain(|(node, replay)| {
+            let is_valid = replay.iterate_own_steps().all(|step| exists(step) && !is_remote(step))
+                && replay.snapshot.awaited_steps.iter().copied().all(exists);
+            if !is_valid {
+                tracing::warn!(node, run = ?self.channel.id, "a replay has steps of another run");
+            }
+            is_valid
+        });
     }
 
     /// For each step, whether another node has it or its report, so that it needs no lookup.
     pub fn mark_known_steps(&self, step_count: usize) -> Vec<bool> {
         let mut is_known =
             Vec::from_iter((0..step_count as StepIndex).map(|step| self.is_remote(step)));
-        for (_, Replay { snapshot, reports, .. }) in &self.replays {
-            let unreported = snapshot.unreported_steps.iter().map(|(step, _)| step);
-            let reported = reports.iter().flat_map(|batch| &batch.steps);
-            unreported.chain(reported).for_each(|step| is_known[*step as usize] = true);
+        for (_, replay) in &self.replays {
+            replay.iterate_own_steps().for_each(|step| is_known[step as usize] = true);
         }
         is_known
     }

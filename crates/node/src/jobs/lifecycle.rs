@@ -195,10 +195,11 @@ impl Jobs {
                 RunContext { is_resumed: true, requires_whole_costs, marker_seed, ..context };
             let preparing = async {
                 let (graph, memory) = self.load_resumed_graph(entry, live).await?;
+                let step_count = graph.step_count();
                 let adopting = async {
                     match entry.epoch == 0 || live.has_taken_over.swap(true, Ordering::Relaxed) {
                         true => self.coordinator.create_empty_takeover(entry.epoch),
-                        false => self.coordinator.adopt_job(&context, entry.epoch).await,
+                        false => self.coordinator.adopt_job(&context, entry.epoch, step_count).await,
                     }
                 };
                 let (mut takeover, description) =

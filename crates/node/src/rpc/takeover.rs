@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use hashfold_model::{JobId, StepIndex};
 use hashfold_scheduler::{
-    BlockStatements, Epoch, PartitionIndex, PartitionLayout, QueueSnapshot, RunContext, RunId,
+    BlockStatements, PartitionIndex, PartitionLayout, QueueSnapshot, RunContext, RunId,
     RunOwner, WorkerStatus,
 };
 use hashfold_transport::{Lane, Rpc};
@@ -18,7 +18,7 @@ define_rpc!(FindJobRuns, 472, Vec<FoundRun>);
 #[derive(Serialize, Deserialize)]
 pub struct FoundRun {
     pub id: RunId,
-    pub epoch: Epoch,
+    pub owner: RunOwner,
     pub context: RunContext,
 }
 
@@ -38,6 +38,14 @@ pub struct Replay {
     pub block_statements: Option<BlockStatements>,
     /// The worker's claims were written under this placement of records, or a later one.
     pub placement_log_index: u64,
+}
+
+impl Replay {
+    /// The steps that the worker executes or has reported.
+    pub fn iterate_own_steps(&self) -> impl Iterator<Item = StepIndex> + '_ {
+        let unreported = self.snapshot.unreported_steps.iter().map(|(step, _)| step);
+        unreported.chain(self.reports.iter().flat_map(|batch| &batch.steps)).copied()
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -67,7 +67,7 @@ impl Worker {
             let run = queue.find_attachment(id)?;
             (run.context.job == job && run.allows_takeover()).then(|| FoundRun {
                 id,
-                epoch: run.get_owner().epoch,
+                owner: run.get_owner(),
                 context: run.context.clone(),
             })
         };

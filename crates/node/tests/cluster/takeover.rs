@@ -1,6 +1,7 @@
 //! A successor continues the steps that healthy workers have, at the same price.
 
 use crate::harness::{Cluster, ENGINE, create_reduction, parse_graph};
+use hashfold_control::Command;
 use hashfold_model::{Abort, Engine, Execution, Handle, Hash, Host, JobId, NodeIndex, Request};
 use hashfold_node::{JobOptions, Node, NodeOptions};
 use serde_json::{Value, json};
@@ -105,6 +106,7 @@ fn configure_partitions(options: &mut NodeOptions) {
 const ASSIGN: u16 = 400;
 const START_PARTITION: u16 = 480;
 const ADOPT_RUN: u16 = 473;
+const ADOPT_OWNERS: u16 = 475;
 
 /// Counts the requests that `node` has sent or served.
 fn count_requests(node: &Node, method: u16) -> u64 {
@@ -141,6 +143,22 @@ async fn successor_of_a_root_keeps_the_owners() {
         assert_eq!(execution_count, lines.len() as u64 - 1, "{fault:?}");
         assert_eq!((get_job_epoch(&cluster, job), count_takeovers(&cluster)), (1, 1));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn successor_of_a_root_keeps_drained_owners() {
+    let (mut cluster, _) = start_recorded_cluster(configure_partitions).await;
+    let lines = create_workload(&mut cluster).await;
+    let job = run_until_execution_count(&mut cluster, &lines, 50).await;
+    let owners = list_owners(&cluster);
+    for node in owners.iter().copied() {
+        cluster.get_gateway().control().propose(Command::Drain { node }).await.unwrap();
+    }
+    inject_fault(&mut cluster, ROOT, Fault::Restart).await;
+    cluster.wait_for_report(job).await;
+    assert!(owners.iter().all(|node| count_requests(&cluster.nodes[node], ADOPT_OWNERS) == 1));
+    assert_eq!(count_requests(&cluster.nodes[&ROOT], START_PARTITION), 0);
+    check_report(&mut cluster, &lines, job).await;
 }
 
 /// Records the commands of the leaves that one node starts, and applies `FUEL_FACTOR`.

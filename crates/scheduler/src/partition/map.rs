@@ -53,6 +53,10 @@ impl PartitionMap {
         self.0[step as usize]
     }
 
+    pub fn count_steps(&self) -> usize {
+        self.0.len()
+    }
+
     /// Includes [`ROOT_PARTITION`], which may be empty.
     pub fn count_partitions(&self) -> usize {
         1 + usize::from(self.0.iter().copied().max().unwrap_or(ROOT_PARTITION))

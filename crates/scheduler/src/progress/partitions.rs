@@ -44,6 +44,7 @@ impl Progress {
     /// Takes the plan and the exports of `partition`.
     pub(super) fn open_boundary(&mut self, partition: &mut Partition, epochs: &[Epoch]) {
         self.dependencies.has_shared_budget = self.context().budget.is_some();
+        self.dependencies.context.is_partitioned = true;
         self.allow_persistence(false);
         self.boundary = Some(Box::new(Boundary::new(partition, epochs)));
         let Partition { imports, exports, shared_steps, plan, .. } = partition;
@@ -80,9 +81,10 @@ impl Progress {
         self.boundary_mut().exchange.poll_message()
     }
 
-    /// Returns `None`, and changes nothing, unless both epochs of `message` are current.
+    /// Returns `None`, and changes nothing, unless the run is a partition and both epochs of `message`
+    /// are current.
     pub fn handle_owner_message(&mut self, message: OwnerMessage) -> Option<Acknowledgement> {
-        let (entries, acknowledgement) = self.boundary_mut().exchange.accept_message(message)?;
+        let (entries, acknowledgement) = self.boundary.as_mut()?.exchange.accept_message(message)?;
         let (sender, _) = acknowledgement.sender;
         for entry in entries {
             let boundary = self.boundary.as_mut().expect(NO_PARTITION);

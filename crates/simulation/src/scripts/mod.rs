@@ -18,6 +18,7 @@ mod restore;
 mod shared_entries;
 mod shares;
 mod successive_failures;
+mod takeover_without_layout;
 mod two_outages;
 mod wait_after_replacement;
 mod writes_after_drain;
@@ -85,6 +86,7 @@ pub async fn run_script(cluster: &Arc<Cluster>, random: &mut Random) -> bool {
         Scenario::FailuresAfterRepair => create_script().run_failures_after_repair().await,
         Scenario::WaitAfterReplacement => create_script().run_wait_after_replacement().await,
         Scenario::RemovedCoordinator => create_script().run_removed_coordinator().await,
+        Scenario::TakeoverWithoutLayout => create_script().run_takeover_without_layout().await,
         Scenario::ReachesOnlyLeader => {
             create_script().run_lasting_fault(LastingFault::ReachesOnlyLeader).await
         }

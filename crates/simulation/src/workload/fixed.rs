@@ -44,6 +44,19 @@ impl Workload {
         Self::evaluate_graph(builder.finish().0, inputs)
     }
 
+    /// `pair_count` slow intermediates, each with an output that takes `consumer_fuel_ms`.
+    pub fn create_pairs(module: &Upload, pair_count: u64, consumer_fuel_ms: u64) -> Self {
+        let mut builder = GraphBuilder::default();
+        let module_edge = Argument::Object(builder.add_object(module.get_handle().hash));
+        for index in 0..pair_count {
+            let operation = create_combination(SLOW_STEP_FUEL_MS + index);
+            let source = add_step(&mut builder, operation, &[module_edge; 2], false);
+            let edges = [module_edge, Argument::Strict(source)];
+            add_step(&mut builder, create_combination(consumer_fuel_ms), &edges, true);
+        }
+        Self::evaluate_graph(builder.finish().0, vec![module.clone()])
+    }
+
     /// Its output is one blob. With `has_directory`, its outputs are a directory of that blob, and a
     /// slow step.
     pub fn create_shared_entry(module: &Upload, has_directory: bool) -> Self {

@@ -130,6 +130,12 @@ fn a_removed_node_stops_coordinating_its_jobs() {
 }
 
 #[test]
+fn a_partitioned_job_survives_a_takeover_without_its_layout() {
+    let options = Options { scenario: Some(Scenario::TakeoverWithoutLayout), ..Options::default() };
+    assert_no_violation(&collect_reports(0..16, &options));
+}
+
+#[test]
 fn stripes_survive_the_scripts_that_move_or_lose_disks() {
     use Scenario::*;
     for scenario in [Restore, LostDomain, InterruptedRemoval, FailuresAfterRepair] {

@@ -6,11 +6,12 @@ use crate::coordinator::Coordinator;
 use crate::coordinator::driver::RunDriver;
 use crate::rpc::takeover::AdoptOwners;
 use futures::StreamExt;
-use hashfold_scheduler::{Epoch, Partition, PartitionLayout, Progress, RunId, RunOwner};
+use hashfold_model::StepIndex;
+use hashfold_scheduler::{Epoch, Partition, PartitionLayout, Progress, ROOT_PARTITION, RunId, RunOwner};
 use std::sync::Arc;
 
 pub(in crate::coordinator) struct AdoptedOwners {
-    pub layout: Arc<PartitionLayout>,
+    layout: Arc<PartitionLayout>,
     /// The latest of each partition. The first is the new root.
     owners: Vec<RunOwner>,
     /// For each of `owners`, whether it has replied.
@@ -18,22 +19,39 @@ pub(in crate::coordinator) struct AdoptedOwners {
 }
 
 impl AdoptedOwners {
+    /// Whether `step` belongs to another partition than the root's.
+    pub fn is_remote(&self, step: StepIndex) -> bool {
+        self.layout.map.get_partition(step) != ROOT_PARTITION
+    }
+
     pub fn split_run(&self, progress: &mut Progress) -> Vec<Partition> {
         progress.resume_split(&self.layout, &list_epochs(&self.owners))
     }
 }
 
 impl Coordinator {
-    /// Returns `None` if no owner has the layout of `run`, which is then continued as one partition.
+    /// Returns `None` if no owner has the layout of `run` for a graph of `step_count` steps. It then ends
+    /// the owners that it has heard of.
     pub(in crate::coordinator) async fn adopt_owners(
         &self,
         run: RunId,
         epoch: Epoch,
+        step_count: usize,
     ) -> Option<AdoptedOwners> {
         let root = RunOwner { node: self.index, epoch };
-        let replies: Vec<_> = self.call_workers(AdoptOwners { run, root }).collect().await;
+        // A node keeps its partition when it stops being a worker, as after a drain.
+        let view = self.get_view();
+        let members = view.members().iter().map(|member| member.index);
+        let nodes = members.filter(|node| self.is_responsive(&view, *node)).collect();
+        let replies: Vec<_> = self.call_nodes(nodes, AdoptOwners { run, root }).collect().await;
         let partitions = Vec::from_iter(replies.into_iter().flat_map(|(_, reply)| reply));
-        let Some(layout) = partitions.iter().find_map(|partition| partition.layout.clone()) else {
+        let is_valid = |layout: &Arc<PartitionLayout>| {
+            let partition_count = layout.map.count_partitions();
+            layout.map.count_steps() == step_count
+                && partitions.iter().all(|found| found.owners.len() == partition_count)
+        };
+        let layout = partitions.iter().find_map(|partition| partition.layout.clone());
+        let Some(layout) = layout.filter(is_valid) else {
             partitions.iter().take(1).for_each(|found| self.end_owners(run, &found.owners));
             return None;
         };

@@ -17,10 +17,6 @@ pub(in crate::coordinator) struct InputRequests(
 );
 
 impl InputRequests {
-    pub(super) fn push(&mut self, request: (LocateInputs, oneshot::Sender<LocatedInputs>)) {
-        self.0.push(request);
-    }
-
     /// Adds the requested objects to the root's own.
     pub fn add_objects(&self, missing_hashes: &mut Vec<Hash>, indexes: &mut Vec<u32>) {
         for (request, _) in &self.0 {
@@ -61,6 +57,20 @@ impl Coordinator {
 }
 
 impl RunDriver {
+    /// Drops `reply` unless the driver is a root whose graph has the requested objects.
+    pub(super) fn queue_input_request(
+        &mut self,
+        request: LocateInputs,
+        reply: oneshot::Sender<LocatedInputs>,
+    ) {
+        let object_count = self.progress.graph().objects().len();
+        if let Some(root) = self.find_root()
+            && request.indexes.iter().all(|index| (*index as usize) < object_count)
+        {
+            root.input_requests.0.push((request, reply));
+        }
+    }
+
     pub(in crate::coordinator) fn take_input_requests(&mut self) -> InputRequests {
         self.find_root().map(|root| std::mem::take(&mut root.input_requests)).unwrap_or_default()
     }
@@ -83,7 +93,8 @@ impl RunDriver {
                 tokio::time::sleep(RETRY_DELAY).await;
                 return Event::Located(LocatedInputs::default());
             };
-            located.locations.iter_mut().for_each(|(index, _)| *index = local_indexes[index]);
+            let localize = |(index, location)| Some((*local_indexes.get(&index)?, location));
+            located.locations = located.locations.into_iter().filter_map(localize).collect();
             Event::Located(located)
         });
     }

@@ -122,6 +122,11 @@ impl RunDriver {
         self.partitions.as_mut().expect("the run is partitioned")
     }
 
+    /// `None` if a peer has named a partition that the run lacks.
+    fn find_owner(&self, partition: PartitionIndex) -> Option<RunOwner> {
+        self.partitions().owners.get(usize::from(partition)).copied()
+    }
+
     pub(super) fn is_stopped(&self) -> bool {
         self.partitions.as_ref().is_some_and(|partitions| partitions.is_stopped)
     }
@@ -137,9 +142,7 @@ impl RunDriver {
             PartitionEvent::Status { partition, sequence, status } => {
                 self.handle_partition_status(partition, sequence, status)
             }
-            PartitionEvent::InputRequest(request, reply) => {
-                self.root_mut().input_requests.push((request, reply))
-            }
+            PartitionEvent::InputRequest(request, reply) => self.queue_input_request(request, reply),
         }
     }
 

@@ -36,11 +36,12 @@ pub(super) struct Registration {
 }
 
 impl OwnedPartitions {
-    /// Returns `None` if this node has the partition with the same epoch, or a later one.
+    /// Returns `None` if this node has the partition with the same epoch, or a later one, or if
+    /// `spec` names no owner for it.
     pub(super) fn register_partition(&self, spec: &PartitionSpec) -> Option<Registration> {
         let (index, mut partitions) = (usize::from(spec.run.partition), self.0.lock());
-        let known = partitions.get(&spec.run);
-        if known.is_some_and(|known| known.owners[index].epoch >= spec.owners[index].epoch) {
+        let (known, owner) = (partitions.get(&spec.run), spec.owners.get(index)?);
+        if known.is_some_and(|known| known.owners[index].epoch >= owner.epoch) {
             return None;
         }
         let (request_sender, requests) = mpsc::unbounded_channel();
@@ -81,7 +82,7 @@ impl OwnedPartitions {
                 return;
             }
             for (index, owner) in replaced_owners {
-                let known_owner = &mut partition.owners[usize::from(*index)];
+                let Some(known_owner) = partition.owners.get_mut(usize::from(*index)) else { return };
                 *known_owner = std::cmp::max_by_key(*known_owner, *owner, |owner| owner.epoch);
             }
             partition.is_confirmed = true;

@@ -13,7 +13,7 @@ const PARTITIONS_PER_REPLACEMENT: usize = 2;
 impl RunDriver {
     /// Does nothing unless `owner` is still that of `partition`.
     pub(super) fn replace_lost_owner(&mut self, partition: PartitionIndex, owner: RunOwner) {
-        if self.partitions().owners[usize::from(partition)] != owner {
+        if self.find_owner(partition) != Some(owner) {
             return;
         }
         let is_successor = owner.epoch > self.epoch;
@@ -65,9 +65,8 @@ impl RunDriver {
 
     /// Does nothing unless the epoch of `owner` is new.
     pub(super) fn set_owner(&mut self, partition: PartitionIndex, owner: RunOwner) {
-        let known_owner = &mut self.partitions_mut().owners[usize::from(partition)];
-        if known_owner.epoch < owner.epoch {
-            *known_owner = owner;
+        if self.find_owner(partition).is_some_and(|known| known.epoch < owner.epoch) {
+            self.partitions_mut().owners[usize::from(partition)] = owner;
             self.progress.advance_epoch(partition, owner.epoch);
             if partition == ROOT_PARTITION {
                 self.progress.follow_root(owner.node);

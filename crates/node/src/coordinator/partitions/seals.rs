@@ -98,7 +98,7 @@ impl RunDriver {
     fn has_unreachable_owner(&self, replies: &[(Seal, PartitionSeal)]) -> bool {
         let reported_peers = replies.iter().flat_map(|(_, reply)| &reply.status.unreachable_peers);
         let mut peers = reported_peers.chain(&self.partitions().unreachable_peers);
-        peers.any(|(index, owner)| self.partitions().owners[usize::from(*index)] == *owner)
+        peers.any(|(index, owner)| self.find_owner(*index) == Some(*owner))
     }
 
     fn request_seals(

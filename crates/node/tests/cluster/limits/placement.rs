@@ -48,6 +48,21 @@ async fn dedicated_coordinator_executes_a_step_that_fits_on_no_other_node() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn dedicated_coordinator_checks_a_step_that_fits_on_one_other_node() {
+    let mut cluster = Cluster::start_with_options(5, |options| {
+        dedicate_coordinator(options);
+        if ["node-0:1", "node-3:1"].contains(&&*options.control.descriptor.address) {
+            options.step_memory_bytes = 300 << 20;
+        }
+    })
+    .await;
+    let lines = create_graph_with_large_step(&mut cluster, 100).await;
+    let options = JobOptions { execute_twice: true, ..JobOptions::default() };
+    let job = cluster.submit_graph(&parse_graph(&lines), options).await;
+    cluster.assert_answers(&lines, &cluster.wait_for_report(job).await);
+}
+
+#[tokio::test(start_paused = true)]
 async fn overlapping_restarts_of_small_nodes_do_not_extend_the_wait_for_memory() {
     let mut cluster = Cluster::start_with_options(5, limit_step_memory).await;
     let lines = create_graph_with_large_step(&mut cluster, 1).await;

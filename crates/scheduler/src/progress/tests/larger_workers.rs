@@ -4,7 +4,7 @@ use super::full_disks::wait_for_assignment;
 use super::*;
 use crate::{CheckPurpose, StepError, WaitReason};
 use DiskShortage::*;
-use hashfold_model::Resources;
+use hashfold_model::{Resources, SlowNodes, SlowResource};
 
 const STEP: StepIndex = 0;
 const SMALL: Resources = Resources { memory_bytes: MEGABYTE, disk_bytes: 10 * MEGABYTE };
@@ -130,6 +130,16 @@ fn check_is_aborted_if_its_result_fits_only_on_the_executor() {
     assert!(progress.request_check(STEP, CheckPurpose::Requested, &[]));
     progress.update_plan();
     assert!(!fail_writes_until_aborted(&mut progress, 1).contains(&0));
+}
+
+#[test]
+fn check_goes_to_a_slow_worker_if_only_its_executor_is_prompt() {
+    let mut progress = start_single_step(2, &[SMALL; 2]);
+    progress.set_slow_nodes(SlowNodes([(1, [SlowResource::Cpu].into())].into()));
+    progress.report_execution(0, STEP);
+    assert!(progress.request_check(STEP, CheckPurpose::Requested, &[]));
+    progress.update_plan();
+    assert_eq!(progress.get_assignee(STEP), 1);
 }
 
 /// Takes the step from its worker at each of `times_s`, before that reports a full disk.
