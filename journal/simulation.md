@@ -239,6 +239,7 @@ the power during three removals, `writes-after-drain` removes drained nodes that
 replaces disks while one stays full. `failures-after-repair` stops two nodes as soon as a replaced disk is reported as repaired. In
 `wait-after-replacement`, clients download finished jobs' outputs as soon as three emptied nodes are back. In `removed-coordinator`, a
 removed node keeps running, and must give up its job. In `restore`, the cluster is restored from a stopped or a rolling backup, without up to two copies.
+In `takeover-without-layout`, the root of a partitioned job stops twice, and its first successor reaches no owner.
 
 Three scenarios keep a fault through their jobs, reads and deletions. In `reaches-only-leader`, one follower loses its links to the
 others, and in `misses-some-peers` to some of them. In `crash-loop`, it crashes soon after each start. They run only if they are named.

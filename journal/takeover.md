@@ -28,6 +28,8 @@ in the replay, or is reported to the successor. A worker that was not adopted st
 **No step is in two snapshots.** A handover between different epochs is dropped, and an adopted worker hands nothing over until its next
 assignment. Otherwise a step could finish unreported on its receiver, which would then ignore every repetition of its binding.
 
+**One layout for each `RunId`.** A successor that cannot obtain the layout of a partitioned run [takes a new `RunId`](bugs/stale-owner-aborts-coordinator.md).
+
 **Fencing.** A worker refuses the assignments of an earlier epoch and ignores its `EndRun`, and an owner does the same with a root. A root that
 the log has replaced ends nothing, since it may wake before its successor has adopted the workers.
 
@@ -132,7 +134,7 @@ loss of a root, which takes 5 s on 1,000 nodes.
 | The owner of a partition fails, or answers no probe. | Another node adopts that partition in the same way. After repeated losses, or under a budget, the job is resumed from its records instead. |
 | One step is lost with a third worker. | The run plans nothing for 2 s, and for twice as long after each further loss, up to 64 s. Assigned steps continue. |
 | Every worker has returned a step that it could not execute. | The step goes to each of them in turn. |
-| A job's coordinator fails or restarts for the third time. | The job waits for up to 1 s, and up to twice as long after each further failure, but at most 64 s. |
+| A job's coordinator fails for the third time. | The job waits for up to 1 s, and up to twice as long after each further failure, but at most 64 s. |
 
 The delays leave time for other jobs if a job crashes its nodes, provided that a supervisor restarts them. `waiting_for` shows a
 delay, and `cancel` ends such a job. No number of failures ends it, since a job beside the culprit has as many.

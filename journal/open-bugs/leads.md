@@ -25,8 +25,7 @@ The independent tests saw these once, or found them by reading. Each needs a scr
 - With `execute_twice`, a job takes about 38 s instead of 15 s to fail on full disks. The cause is not isolated.
   `is_waiting_for_disk_space` counts a check's executor.
 - An arbitration does not repeat a third execution that was aborted.
-- `queue_output` can alternate between two failing holders. `full_disks.rs` never resets `step_failures`, and ignores workers that are down.
-- A resumed job can wait for graph memory on one node while others have room.
+- `full_disks.rs` never resets `step_failures`, and ignores workers that are down.
 - A tenant's limits on queued steps and unfinished jobs refuse an auditor's `eval`, `verify`, `receipt` and `export`. The timeout of
   a request's body answers 400, although a retry is safe.
 - A failed survey for the progress message of `cluster remove` ends the command.

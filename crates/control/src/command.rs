@@ -206,6 +206,17 @@ pub enum Command {
     },
     /// Rejected unless the state still has this condition. Guards the rest of its batch.
     ExpectWriteCondition(hashfold_model::WriteCondition),
+    /// The coordinator of the job's `epoch` was shut down, so that epoch counts as no failure.
+    RecordCleanStop {
+        job: JobId,
+        epoch: u32,
+    },
+    /// The coordinator of the job's `epoch` gives it to `coordinator`, which counts as no failure.
+    MoveJob {
+        job: JobId,
+        epoch: u32,
+        coordinator: NodeIndex,
+    },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

@@ -292,6 +292,11 @@ impl Control {
         self.shared.state.borrow().unfinished_jobs.get(&job).cloned()
     }
 
+    /// Whether the coordinator of the unfinished job's `epoch` has stopped or moved it on purpose.
+    pub fn is_job_epoch_clean(&self, job: JobId, epoch: u32) -> bool {
+        self.shared.state.borrow().is_job_epoch_clean(job, epoch)
+    }
+
     pub fn is_job_sampled(&self, job: JobId) -> bool {
         self.shared.state.borrow().sampled_jobs.contains(&job)
     }

@@ -329,7 +329,7 @@ async fn serve(configuration: &Configuration) -> Result<()> {
         backup: Some(backup),
         ..Default::default()
     };
-    let router = hashfold_gateway::create_router(node, signer, options);
+    let router = hashfold_gateway::create_router(node.clone(), signer, options);
     let (stop_sender, stop_receiver) = tokio::sync::oneshot::channel::<()>();
     let shutdown = async move { drop(stop_receiver.await) };
     let mut server = tokio::spawn(listener::serve_api(api_listener, api_tls, router, shutdown));
@@ -342,6 +342,11 @@ async fn serve(configuration: &Configuration) -> Result<()> {
     drop(stop_sender);
     // Everything that was acknowledged is already synced.
     let _ = tokio::time::timeout(SHUTDOWN_TIMEOUT, server).await;
+    if let Ok(Err(error)) =
+        tokio::time::timeout(SHUTDOWN_TIMEOUT, node.jobs.record_clean_stop()).await
+    {
+        tracing::warn!(%error, "this stop will count as a failure of the node's jobs");
+    }
     tasks.shut_down();
     Ok(())
 }

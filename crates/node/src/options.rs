@@ -44,6 +44,8 @@ pub struct NodeOptions {
     pub check_rate: f64,
     /// The number of thunks that one node may evaluate at run time for a job.
     pub thunk_limit: u64,
+    /// A step that creates a longer tree or thunk is aborted, since each must fit in one message.
+    pub max_encoding_bytes: u64,
     pub placement: PlacementPolicy,
     /// The coordinator of a job with this many steps keeps it in memory, as a base for the next one.
     pub min_base_step_count: usize,
@@ -86,6 +88,7 @@ impl NodeOptions {
             disk_cache_bytes: 16 << 30,
             prefetch_budget_bytes: 256 << 20,
             thunk_limit: 1_000_000,
+            max_encoding_bytes: hashfold_transport::MAX_MESSAGE_BYTES as u64 - (8 << 20),
             step_memory_bytes: 16 << 30,
             graph_memory_bytes: 16 << 30,
             memory_pressure_bytes: 16 << 30,

@@ -163,6 +163,8 @@ pub struct ReadObjects {
     pub mode: ReadMode,
     /// In [`ReadMode::Forwarded`], the reader's [`TreePosition::depth`] for each hash.
     pub depths: Vec<u32>,
+    /// The length of the reply for which the reader has chosen its lane and its timeout.
+    pub expected_bytes: u64,
 }
 
 /// A reader's position in an object's broadcast tree.
@@ -193,6 +195,8 @@ pub enum Content {
     Redirect(TreePosition),
     /// The reply was full or the object is still arriving. The reader asks again.
     Deferred,
+    /// The length of a tree or a thunk that far exceeds `expected_bytes`. The reader asks again.
+    Length(u64),
 }
 
 /// Waits for the chunk if the receiver is downloading the blob at a depth below `depth`.

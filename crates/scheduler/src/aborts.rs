@@ -50,6 +50,11 @@ pub enum AbortReason {
     DiskSpace,
     #[error("only the step's own executor is available to execute it again")]
     NoOtherExecutor,
+    #[error(
+        "the step creates a directory or a thunk whose encoding has {size_bytes} bytes; the limit is \
+         {limit_bytes}, so divide it into subdirectories or several thunks"
+    )]
+    OversizedEncoding { size_bytes: u64, limit_bytes: u64 },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -82,6 +82,8 @@ struct WorkerState {
     last_progress: Duration,
     /// When the worker was last sent its steps again, or no step was being retried.
     last_resend: Duration,
+    /// When it was last sent its steps again, for any reason.
+    last_step_resend: Option<Duration>,
     /// Its window may be waiting for a step outside every window, so it gets another.
     is_window_stalled: bool,
 }
@@ -129,7 +131,7 @@ impl WorkerState {
 pub(crate) struct Dispatcher {
     placements: Vec<StepAssignment>,
     assigned_count: u32,
-    /// No worker of this owner has seen a higher binding from an earlier one.
+    /// No worker whose replay has arrived has seen a higher binding from an earlier owner.
     max_adopted_binding: Binding,
     pub worker_set: WorkerSet,
     workers: BTreeMap<NodeIndex, WorkerState>,
@@ -411,9 +413,20 @@ impl Dispatcher {
                 let steps = worker.steps.iter().copied();
                 // Without a lost handover, the worker lacks only values.
                 let lacks_steps = status.pending_count < worker.assigned_count;
-                if is_resend_due || idle_time >= STEP_RESEND_FACTOR * self.probe_interval {
+                let is_overdue = idle_time >= STEP_RESEND_FACTOR * self.probe_interval;
+                if is_resend_due || is_overdue {
                     worker.outbox.steps =
                         steps.filter(|step| lacks_steps || is_ready(*step)).collect();
+                    // It ignores a step that it has ended under a higher binding of an earlier owner.
+                    let previous_resend = worker.last_step_resend.replace(self.now);
+                    let is_ignored = is_idle
+                        && is_overdue
+                        && lacks_steps
+                        && previous_resend > Some(worker.last_progress);
+                    for step in worker.outbox.steps.iter().filter(|_| is_ignored) {
+                        let binding = &mut self.placements[*step as usize].binding;
+                        *binding = self.max_adopted_binding.max(*binding).advance_by_assignment();
+                    }
                 } else {
                     starved_steps
                         .extend(steps.filter(|step| is_ready(*step)).map(|step| (*node, step)));

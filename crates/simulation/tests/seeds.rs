@@ -54,12 +54,17 @@ fn damaged_file_as_third_failure_may_violate_one_promise() {
     allow_violation(72017253, Promise::Completion);
 }
 
-/// See `journal/open-bugs/job-hangs-after-a-loss.md`.
+/// On an earlier commit, these seeds showed `journal/bugs/job-hangs-after-a-loss.md`.
 #[test]
-fn lost_minority_may_hang_a_job_or_waive_a_step() {
+fn adopted_workers_ignore_no_step() {
     for seed in [72029545, 72031130, 72035896, 72038096] {
-        allow_violation(seed, Promise::Completion);
+        assert_no_violation(&[run_seed(seed, &Options::default())]);
     }
+}
+
+/// See `journal/open-bugs/step-is-waived-after-a-loss.md`.
+#[test]
+fn lost_minority_may_waive_a_step() {
     allow_violation(72035549, Promise::Billing);
 }
 

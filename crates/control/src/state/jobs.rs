@@ -140,6 +140,26 @@ impl State {
         }
     }
 
+    pub(super) fn record_clean_stop(&mut self, job: JobId, epoch: u32) {
+        if self.unfinished_jobs.get(&job).is_some_and(|entry| epoch <= entry.epoch) {
+            Arc::make_mut(&mut self.clean_job_epochs).entry(job).or_default().insert(epoch);
+        }
+    }
+
+    /// Does nothing unless `epoch` is current, and `coordinator` is a live voter.
+    pub(super) fn move_job(&mut self, job: JobId, epoch: u32, coordinator: NodeIndex) {
+        if self.membership.members.get(&coordinator).is_some_and(can_coordinate)
+            && let Some(entry) = self.edit_job(job).filter(|entry| entry.epoch == epoch)
+        {
+            (entry.coordinator, entry.epoch) = (coordinator, epoch + 1);
+            self.record_clean_stop(job, epoch);
+        }
+    }
+
+    pub(crate) fn is_job_epoch_clean(&self, job: JobId, epoch: u32) -> bool {
+        self.clean_job_epochs.get(&job).is_some_and(|epochs| epochs.contains(&epoch))
+    }
+
     fn edit_job(&mut self, job: JobId) -> Option<&mut JobEntry> {
         Arc::make_mut(&mut self.unfinished_jobs).get_mut(&job).map(Arc::make_mut)
     }
@@ -264,6 +284,9 @@ impl<R: Records> Transaction<'_, R> {
         }
         let entry = Arc::make_mut(&mut self.state.unfinished_jobs).remove(&job);
         let mut entry = Arc::unwrap_or_clone(entry.expect("the job is unfinished"));
+        if self.state.clean_job_epochs.contains_key(&job) {
+            Arc::make_mut(&mut self.state.clean_job_epochs).remove(&job);
+        }
         self.state.edit_tenant(entry.spec.tenant)?.totals.add_totals(&end.totals);
         // Which of the earlier entries a node applies depends on the checkpoint that it upgrades.
         if self.format_version >= 7 {

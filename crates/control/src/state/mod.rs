@@ -103,6 +103,8 @@ pub struct State {
     pub shares: Arc<Shares>,
     pub backup: Arc<crate::BackupState>,
     pub monthly_credits: Arc<BTreeMap<TenantId, Arc<monthly_credits::MonthlyCredits>>>,
+    /// The epochs of each unfinished job that ended without a failure of its coordinator.
+    pub clean_job_epochs: Arc<BTreeMap<JobId, BTreeSet<u32>>>,
 }
 
 /// The entry could not be applied on this node. Applying it again to the earlier state is safe.
@@ -287,6 +289,10 @@ impl<R: Records> Transaction<'_, R> {
                 self.record_progress(job, finished_step_count)?;
             }
             Command::RestartJob { job, epoch } => self.state.restart_job(job, epoch),
+            Command::RecordCleanStop { job, epoch } => self.state.record_clean_stop(job, epoch),
+            Command::MoveJob { job, epoch, coordinator } => {
+                self.state.move_job(job, epoch, coordinator)
+            }
             Command::Finish { job, end } => self.finish_job(job, end)?,
             Command::Retention(tenant, command) => self.apply_retention_command(tenant, command)?,
             Command::Ref(tenant, command) => self.apply_ref_command(tenant, command)?,

@@ -72,6 +72,22 @@ impl PersistenceQueue {
     }
 }
 
+/// Any node can persist a value by fetching it. Its `holders` try in turn, and `coordinator` after them.
+fn choose_next_node(
+    holders: &[NodeIndex],
+    coordinator: NodeIndex,
+    failed_node: Option<NodeIndex>,
+    is_usable: impl Fn(NodeIndex) -> bool,
+) -> NodeIndex {
+    let failed_position = holders.iter().rposition(|node| Some(*node) == failed_node);
+    let mut untried = holders[failed_position.map_or(0, |position| position + 1)..].iter().copied();
+    match untried.find(|node| is_usable(*node)) {
+        Some(node) => node,
+        None if failed_node != Some(coordinator) => coordinator,
+        None => holders.iter().copied().find(|node| is_usable(*node)).unwrap_or(coordinator),
+    }
+}
+
 impl Coordinator {
     pub(super) async fn persist_values(&self, request: Persist) -> Vec<Persistence> {
         let results = self.replication.persist_objects(request.grant, request.values).await;
@@ -138,13 +154,11 @@ impl RunDriver {
         self.persistence.waiting = waiting;
     }
 
-    /// Any node can persist a value by fetching it. The coordinator does if no holder can.
     fn queue_output(&mut self, step: StepIndex, failed_node: Option<NodeIndex>) {
         let view = self.coordinator.view.borrow();
         let holders = self.progress.find_value(step).map_or(&[][..], |value| &value.holders);
-        let is_usable =
-            |n: &NodeIndex| Some(*n) != failed_node && self.coordinator.is_responsive(&view, *n);
-        let holder = holders.iter().copied().find(is_usable).unwrap_or(self.coordinator.index);
+        let is_usable = |node| self.coordinator.is_responsive(&view, node);
+        let holder = choose_next_node(holders, self.coordinator.index, failed_node, is_usable);
         self.persistence.waiting.entry(holder).or_default().push(step);
     }
 
@@ -182,6 +196,23 @@ impl RunDriver {
                 }
                 Persistence::Unavailable => self.queue_output(step, Some(node)),
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn failing_holders_and_the_coordinator_take_turns() {
+        for (holders, expected) in
+            [(&[1, 2, 3][..], [1, 3, 0, 1]), (&[1, 0], [1, 0, 1, 0]), (&[], [0, 0, 0, 0])]
+        {
+            let mut node = None;
+            let nodes =
+                [(); 4].map(|()| *node.insert(choose_next_node(holders, 0, node, |n| n != 2)));
+            assert_eq!(nodes, expected);
         }
     }
 }

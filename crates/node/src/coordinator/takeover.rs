@@ -107,8 +107,8 @@ impl Coordinator {
         }
     }
 
-    /// Makes this node the owner of `run`. A worker that does not reply drops the run at its next
-    /// assignment.
+    /// Makes this node the owner of `run`. A worker that the request does not reach drops the run at
+    /// its next assignment.
     pub(super) async fn adopt_run(&self, run: RunId, epoch: Epoch) -> Takeover {
         tracing::trace!(target: "mechanism", "takeover");
         let takeover = self.create_takeover(run, epoch);
@@ -219,7 +219,11 @@ impl Takeover {
     }
 
     /// Treats a worker as not adopted if its replay is of another graph or partition.
-    fn discard_invalid_replays(&mut self, step_count: usize, is_remote: impl Fn(StepIndex) -> bool) {
+    fn discard_invalid_replays(
+        &mut self,
+        step_count: usize,
+        is_remote: impl Fn(StepIndex) -> bool,
+    ) {
         let exists = |step: StepIndex| (step as usize) < step_count;
         self.replays.retain(|(node, replay)| {
             let is_valid = replay.iterate_own_steps().all(|step| exists(step) && !is_remote(step))

@@ -62,6 +62,11 @@ impl Acceptance {
         timeout_at(deadline, self.wait_for_target(CoverageTarget::Inputs)).await.ok();
     }
 
+    /// The outputs cannot be covered, so the inputs' coverage continues beside further attempts.
+    pub fn resume_input_coverage(&self) {
+        self.target.send_modify(|target| *target = Some(CoverageTarget::Inputs));
+    }
+
     async fn wait_for_target(&self, expected: CoverageTarget) {
         drop(self.target.subscribe().wait_for(|target| *target == Some(expected)).await);
     }
@@ -119,7 +124,11 @@ impl Jobs {
             () = accepting => {}
         }
         // An `Accept` that was already proposed may still commit, and then needs renewal.
-        self.wait_for_accept_entry(entry).await;
+        tokio::select! {
+            biased;
+            () = self.wait_for_accept_entry(entry) => {}
+            () = acceptance.wait_for_target(CoverageTarget::Inputs) => {}
+        }
         self.accept_repeatedly(entry, graph, acceptance, Priority::Awaited).await
     }
 

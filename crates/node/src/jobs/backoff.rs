@@ -11,7 +11,7 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep, sleep_until};
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
-pub(super) const FIRST_DELAYED_EPOCH: u32 = 3;
+pub(super) const MIN_DELAYED_FAILURE_COUNT: u32 = 3;
 /// Half of it exceeds the time for which a cancelled job is prepared. So a job that crashes nodes
 /// while it is loaded still ends.
 const MAX_DELAY: Duration = Duration::from_secs(64);
@@ -26,17 +26,23 @@ impl Jobs {
         }
     }
 
+    /// The earlier epochs of the job, without those that ended in a clean stop or a move.
+    pub(super) fn count_failures(&self, entry: &JobEntry) -> u32 {
+        (0..entry.epoch).filter(|epoch| !self.control.is_job_epoch_clean(entry.id, *epoch)).count()
+            as u32
+    }
+
     /// The delay is random, which separates the jobs that failed together.
     pub(super) async fn wait_for_backoff(&self, entry: &JobEntry, live: &LiveJob) {
-        let Some(exponent) = entry.epoch.checked_sub(FIRST_DELAYED_EPOCH) else { return };
+        let failure_count = self.count_failures(entry);
+        let Some(exponent) = failure_count.checked_sub(MIN_DELAYED_FAILURE_COUNT) else { return };
         let end_time = *live.backoff_end_time.get_or_init(|| {
             let limit = MAX_DELAY.min(Duration::from_secs(2_u64.saturating_pow(exponent)));
             let random = Kind::Blob.hash_bytes(&self.create_job_seed()).get_prefix();
             Instant::now() + limit.mul_f64(0.5 + 0.5 * (random as f64 / u64::MAX as f64))
         });
         live.status.lock().waiting_for = Some(format!(
-            "the end of a delay, since its coordinator has failed {} times",
-            entry.epoch
+            "the end of a delay, since its coordinator has failed {failure_count} times"
         ));
         // A job that has failed again since its cancellation serves the delay.
         if entry.is_cancel_requested {

@@ -2,7 +2,7 @@
 
 use super::Jobs;
 use super::acceptance::Acceptance;
-use super::backoff::FIRST_DELAYED_EPOCH;
+use super::backoff::MIN_DELAYED_FAILURE_COUNT;
 use super::preparation::Authorization;
 use super::report::{ProgressObserver, build_report};
 use super::submission::PreparedJob;
@@ -29,6 +29,11 @@ const CANCELLED_CLAIM_TIMEOUT: Duration = Duration::from_secs(30);
 const CANCELLED_PUBLICATION_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a job's next run waits for an arbitration, so that it can avoid the faulty node.
 const ARBITRATION_WAIT_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// After this many failures to finish, a job no longer relies on covering its outputs alone.
+const MAX_OUTPUT_COVERAGE_ATTEMPT_COUNT: u64 = 3;
+const RECORDS_WAIT: &str = "three replicas of the records of its steps";
+const SEALS_WAIT: &str = "the owners of its partitions to confirm their records and results";
 
 /// Why a job needs another run.
 enum Restart {
@@ -143,7 +148,8 @@ impl Jobs {
             if let Some(is_confirmed) = live.cancel_requested.run_until_cancelled(driving).await {
                 // A later job confirms no input that its base has verified.
                 let trees = verified_trees.as_deref().filter(|_| is_confirmed);
-                let finishing = self.retry_finish(entry, live, driver, &mut observer, trees);
+                let finishing =
+                    self.retry_finish(entry, live, driver, &mut observer, trees, &acceptance);
                 let timeout = CANCELLED_PUBLICATION_TIMEOUT;
                 if let Some(result) = run_with_cancellation_timeout(live, timeout, finishing).await
                 {
@@ -199,13 +205,15 @@ impl Jobs {
                 let adopting = async {
                     match entry.epoch == 0 || live.has_taken_over.swap(true, Ordering::Relaxed) {
                         true => self.coordinator.create_empty_takeover(entry.epoch),
-                        false => self.coordinator.adopt_job(&context, entry.epoch, step_count).await,
+                        false => {
+                            self.coordinator.adopt_job(&context, entry.epoch, step_count).await
+                        }
                     }
                 };
                 let (mut takeover, description) =
                     tokio::join!(biased; adopting, self.storage.hash_description(graph));
                 // One node can finish a job whose owners keep failing, or cannot reach one another.
-                takeover.may_split = entry.epoch < FIRST_DELAYED_EPOCH
+                takeover.may_split = self.count_failures(entry) < MIN_DELAYED_FAILURE_COUNT
                     && !live.has_exceeded_budget.load(Ordering::Relaxed);
                 let authorization = Authorization::NeededObjects;
                 let (planning, _) = self
@@ -241,7 +249,8 @@ impl Jobs {
         }
     }
 
-    /// Waits until the graph fits beside the node's other graphs, and decodes it.
+    /// Waits until the graph fits beside the node's other graphs, and decodes it. The job may move to
+    /// another node meanwhile.
     async fn load_resumed_graph(
         &self,
         entry: &JobEntry,
@@ -256,7 +265,11 @@ impl Jobs {
         drop(bytes);
         live.status.lock().waiting_for =
             Some(format!("other jobs on node {} to free memory for its graph", self.index));
-        let memory = self.reserve_graph(account, size_bytes).await;
+        let memory = tokio::select! {
+            biased;
+            memory = self.reserve_graph(account, size_bytes) => memory,
+            never = self.move_to_free_memory(entry, size_bytes) => match never {},
+        };
         live.status.lock().waiting_for = None;
         Ok((self.storage.load_any_job_graph(entry).await?, memory))
     }
@@ -284,7 +297,9 @@ impl Jobs {
         driver: &mut RunDriver,
         observer: &mut ProgressObserver<'_>,
         verified_trees: Option<&[Hash]>,
+        acceptance: &Acceptance,
     ) -> Result<(), Restart> {
+        let mut failure_count = 0;
         while let Err(error) = self.finish_job(entry, live, driver, observer, verified_trees).await
         {
             if driver.progress.ledger().lacks_cost() {
@@ -298,6 +313,10 @@ impl Jobs {
             }
             tracing::debug!(job = %entry.id, %error, "cannot finish the job yet");
             live.status.lock().waiting_for = Some(format!("publication: {error}"));
+            failure_count += 1;
+            if failure_count == MAX_OUTPUT_COVERAGE_ATTEMPT_COUNT {
+                acceptance.resume_input_coverage();
+            }
             self.wait_for_finish_retry().await;
         }
         Ok(())
@@ -319,12 +338,13 @@ impl Jobs {
         }
         self.prefetch_small_results(&driver.progress);
         driver.progress.queue_remaining_origins();
-        driver.flush_records().await;
+        live.describe_wait(RECORDS_WAIT, driver.flush_records()).await;
         loop {
             if driver.progress.ledger().lacks_cost() {
                 return Err(JobError::Unavailable("the cost of a step is unreachable".into()));
             }
-            let last_fault_count = driver.seal_partitions(true).await;
+            let last_fault_count =
+                live.describe_wait(SEALS_WAIT, driver.seal_partitions(true)).await;
             if driver.progress.is_root() {
                 self.prefetch_small_results(&driver.progress);
             }

@@ -19,8 +19,11 @@ use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 use tokio::{sync::Notify, time::Instant};
 use tokio_util::sync::CancellationToken;
+
+const MIN_DESCRIBED_WAIT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct LiveJob {
@@ -102,6 +105,7 @@ impl Jobs {
             prefix_tenants: Mutex::default(),
             timeline_copies: Mutex::default(),
         });
+        jobs.report_clean_stops();
         jobs.start_supervisor();
         jobs.tasks.spawn(jobs.clone().refund_provisional_payments());
         jobs
@@ -123,6 +127,7 @@ impl Jobs {
         });
         self.register(|jobs, _, request| async move { jobs.start_from_base(request).await });
         self.register_timeline_handlers();
+        self.register_move_handler();
         let guard = PreparedJobGuard(self.clone());
         self.tasks.spawn(async move {
             let jobs = &{ guard }.0;
@@ -175,6 +180,18 @@ impl Jobs {
 }
 
 impl LiveJob {
+    /// Runs `future`, and shows `description` in `waiting_for` once that has taken a while.
+    pub async fn describe_wait<T>(&self, description: &str, future: impl Future<Output = T>) -> T {
+        let mut future = std::pin::pin!(future);
+        if let Ok(output) = tokio::time::timeout(MIN_DESCRIBED_WAIT, &mut future).await {
+            return output;
+        }
+        let previous = self.status.lock().waiting_for.replace(description.into());
+        let output = future.await;
+        self.status.lock().waiting_for = previous;
+        output
+    }
+
     /// Runs `future` unless the job stops being this node's first.
     pub async fn run_while_current<T>(&self, future: impl Future<Output = T>) -> Option<T> {
         self.superseded.run_until_cancelled(future).await

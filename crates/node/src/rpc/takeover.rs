@@ -1,10 +1,10 @@
 //! The calls with which a successor takes over a run. Each is safe to repeat.
 
 use bytes::Bytes;
-use hashfold_model::{JobId, StepIndex};
+use hashfold_model::{JobId, StepIndex, TenantId};
 use hashfold_scheduler::{
-    BlockStatements, PartitionIndex, PartitionLayout, QueueSnapshot, RunContext, RunId,
-    RunOwner, WorkerStatus,
+    BlockStatements, PartitionIndex, PartitionLayout, QueueSnapshot, RunContext, RunId, RunOwner,
+    WorkerStatus,
 };
 use hashfold_transport::{Lane, Rpc};
 use serde::{Deserialize, Serialize};
@@ -72,6 +72,14 @@ pub struct FoundPartition {
     pub owners: Vec<RunOwner>,
     pub layout: Option<Arc<PartitionLayout>>,
 }
+
+/// From a coordinator that lacks the memory for a job's graph. The reply is whether the receiver has it.
+#[derive(Serialize, Deserialize)]
+pub struct HasGraphMemory {
+    pub tenant: TenantId,
+    pub size_bytes: u64,
+}
+define_rpc!(HasGraphMemory, 476, bool);
 
 /// Its lane has its own connection and thread, so a node that is only busy answers it.
 #[derive(Serialize, Deserialize)]

@@ -11,6 +11,7 @@ use crate::types::Stop;
 use bytes::Bytes;
 use futures::future::{BoxFuture, FutureExt};
 use hashfold_model::{Abort, Handle, Hash, Host, Kind, Map, Object, Outcome, Tree, Value};
+use hashfold_scheduler::AbortReason;
 use hashfold_store::{CHUNK_BYTES, is_large_blob};
 use std::{sync::Arc, time::Duration};
 use tokio::time::Instant;
@@ -315,11 +316,17 @@ impl Host for NodeHost<'_> {
     }
 
     fn store_object(&mut self, object: Object) -> Result<(), Abort> {
+        let (size_bytes, limit_bytes) =
+            (object.bytes().len() as u64, self.worker.options.max_encoding_bytes);
+        if object.handle().kind != Kind::Blob && size_bytes > limit_bytes {
+            let reason = AbortReason::OversizedEncoding { size_bytes, limit_bytes };
+            self.interruption = Some(Ending::Stopped(reason.into()));
+            return Err(Abort::Cancelled);
+        }
         let hash = *self.last_stored.insert(object.handle().hash);
         if object.handle().kind == Kind::Thunk {
             self.continuation.record_created_thunk(self.task, hash);
         }
-        let size_bytes = object.bytes().len() as u64;
         let pin =
             self.worker.store.try_insert_pinned(object).ok_or(Abort::DiskFull { size_bytes })?;
         self.continuation.holds.push((hash, pin.into()));

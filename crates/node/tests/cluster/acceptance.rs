@@ -297,3 +297,32 @@ async fn a_partitioned_job_stores_its_outputs_again_if_they_are_removed_before_t
     assert!(has_output_coverage(&entry));
     check_outputs_after_minority_loss(&mut cluster, &entry, &lines).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_job_whose_outputs_cannot_be_packed_returns_to_its_inputs() {
+    let mut cluster = Cluster::start_with_options(7, lower_packing_threshold).await;
+    let lines = [
+        cluster.upload_module("toolbox").await,
+        create_step("output", "toolbox", "generate 30000000 1", &[]),
+    ];
+    cluster.nodes.keys().for_each(|index| cluster.network.block_method(*index, PACK_OBJECTS));
+    let options = JobOptions { requires_acceptance: true, ..JobOptions::default() };
+    let job = cluster.submit_graph(&parse_graph(&lines), options).await;
+    let gateway = cluster.get_gateway();
+    let get_blocker = async || gateway.jobs.get_job_status(TENANT, job).await.unwrap().waiting_for;
+    while get_blocker().await.as_deref() != Some("the packs of its inputs") {
+        sleep(Duration::from_millis(10)).await;
+    }
+    while get_blocker().await.as_deref() == Some("the packs of its inputs") {
+        sleep(Duration::from_millis(100)).await;
+    }
+    // A fragment of the module fits on each disk, but none of the output.
+    for disk in &cluster.disks {
+        let used_bytes = disk.get_used_bytes() + (4 << 20);
+        let reserve_bytes = hashfold_store::compute_reserve_bytes(2 * used_bytes);
+        disk.set_capacity(Some(used_bytes + reserve_bytes));
+    }
+    cluster.network.heal();
+    cluster.assert_answers(&lines, &cluster.wait_for_report(job).await);
+    assert!(!has_output_coverage(&gateway.control().get_job(job).unwrap().unwrap()));
+}

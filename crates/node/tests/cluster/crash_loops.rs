@@ -128,6 +128,35 @@ async fn job_finishes_after_many_power_failures() {
     cluster.assert_answers(&lines, &cluster.wait_for_report(job).await);
 }
 
+#[tokio::test(start_paused = true)]
+async fn clean_restarts_do_not_delay_a_job() {
+    let mut cluster = Cluster::start(5).await;
+    let lines = [
+        cluster.upload_module("toolbox").await,
+        create_step("step", "toolbox", "spin 500000000 echo done", &[]),
+    ];
+    let job = cluster.submit_graph(&parse_graph(&lines), JobOptions::default()).await;
+    let find_entry = |cluster: &Cluster| cluster.get_gateway().control().find_unfinished_job(job);
+    for epoch in 1..=8 {
+        for node in 0..5 {
+            cluster.nodes[&node].jobs.record_clean_stop().await.unwrap();
+        }
+        (0..5).for_each(|node| cluster.crash_node(node));
+        for node in 0..5 {
+            cluster.start_node(node).await;
+        }
+        while find_entry(&cluster).is_none_or(|entry| entry.epoch < epoch) {
+            sleep(Duration::from_millis(1)).await;
+        }
+    }
+    while find_entry(&cluster).is_some() {
+        let status = cluster.get_gateway().jobs.get_job_status(TENANT, job).await.unwrap();
+        assert!(status.waiting_for.is_none_or(|text| !text.starts_with("the end of a delay")));
+        sleep(Duration::from_millis(50)).await;
+    }
+    cluster.assert_answers(&lines, &cluster.wait_for_report(job).await);
+}
+
 /// Restarts the nodes from index 4 on in turn, until a job has finished.
 async fn run_job_during_restarts(node_count: u32, max_crash_count: u32) {
     let mut cluster = Cluster::start(node_count).await;

@@ -1,6 +1,6 @@
 //! A successor continues the steps that healthy workers have, at the same price.
 
-use crate::harness::{Cluster, ENGINE, create_reduction, parse_graph};
+use crate::harness::{Cluster, ENGINE, TENANT, create_reduction, parse_graph};
 use hashfold_control::Command;
 use hashfold_model::{Abort, Engine, Execution, Handle, Hash, Host, JobId, NodeIndex, Request};
 use hashfold_node::{JobOptions, Node, NodeOptions};
@@ -283,4 +283,20 @@ async fn live_node_that_answers_no_probe_loses_its_partition_or_steps() {
         let view = cluster.get_gateway().control().subscribe_view();
         assert_eq!((get_job_epoch(&cluster, job), view.borrow().version()), (0, view_version));
     }
+}
+
+const SEAL_PARTITION: u16 = 482;
+
+#[tokio::test(start_paused = true)]
+async fn owner_that_answers_probes_but_no_seal_is_named_and_replaced() {
+    let (mut cluster, _) = start_recorded_cluster(configure_partitions).await;
+    let lines = create_workload(&mut cluster).await;
+    let job = run_until_execution_count(&mut cluster, &lines, 50).await;
+    cluster.network.block_method(list_owners(&cluster)[0], SEAL_PARTITION);
+    sleep(Duration::from_secs(60)).await;
+    let status = cluster.get_gateway().jobs.get_job_status(TENANT, job).await.unwrap();
+    assert!(status.waiting_for.is_some_and(|reason| reason.starts_with("the owners")));
+    cluster.wait_for_report(job).await;
+    cluster.network.heal();
+    check_report(&mut cluster, &lines, job).await;
 }

@@ -64,12 +64,16 @@ impl Offer {
             }
     }
 
-    /// Reads a small local object, which saves the receiver a round trip.
-    fn encode(&self, state: &State, receiver: NodeIndex) -> ReplicaOffer {
+    /// Reads a small local object, which saves the receiver a round trip. A handle does not show the
+    /// length of a tree, so `read_bytes` counts and bounds what has been read for one message.
+    fn encode(&self, state: &State, receiver: NodeIndex, read_bytes: &mut usize) -> ReplicaOffer {
         let object = match &self.source {
             Source::Memory(object) => Some(object.clone()),
-            Source::LocalStore if !is_large_blob(&self.handle) => {
-                log_storage_error(state.store.read_object(&self.handle.hash)).flatten()
+            Source::LocalStore
+                if !is_large_blob(&self.handle) && *read_bytes < MAX_INLINE_BYTES =>
+            {
+                let object = log_storage_error(state.store.read_object(&self.handle.hash));
+                object.flatten().inspect(|object| *read_bytes += object.bytes().len())
             }
             _ => None,
         };
@@ -169,7 +173,9 @@ impl State {
             }
         }
         let encode_offers = move |state: &Arc<Self>| {
-            indexes.iter().map(|index| offers[*index as usize].encode(state, node)).collect()
+            let mut read_bytes = 0;
+            let encode = |index: &u32| offers[*index as usize].encode(state, node, &mut read_bytes);
+            indexes.iter().map(encode).collect()
         };
         let replicas = self.run_work(read_bytes, encode_offers).await;
         self.try_call(node, StoreReplicas { replicas }, size_bytes).await

@@ -1,7 +1,7 @@
 use super::cluster::*;
-use crate::{Missing, ReplicationOptions, TransferMeter};
+use crate::{Grant, Missing, ReplicationOptions, TransferMeter};
 use futures::future::join_all;
-use hashfold_model::{NodeIndex, Object};
+use hashfold_model::{NodeIndex, Object, Tree, TreeEntry};
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
@@ -382,4 +382,36 @@ async fn a_subtree_follows_its_root_to_another_holder() {
     let subtree = join_all([3, 4].map(|node| measure_fetch(&cluster, &blob, node, first)));
     tokio::join!(fetch_root, subtree, crash_source);
     assert_eq!(list_sent_copy_counts(&cluster, &blob)[second as usize], 1);
+}
+
+/// Its encoding has 300 bytes for each entry, and all entries name `blob`.
+fn create_long_tree(seed: usize, entry_count: usize, blob: &Object) -> Object {
+    let create_entry =
+        |index| TreeEntry { name: format!("{seed:0100}{index:0155}"), handle: blob.handle() };
+    Object::from_tree(&Tree::new((0..entry_count).map(create_entry).collect()).unwrap())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_tree_has_a_timeout_for_its_length() {
+    let (cluster, tree) = (TestCluster::start(3), create_long_tree(0, 50_000, &create_blob(0, 1)));
+    cluster.get_node(0).store.insert_cached(tree.clone());
+    // It takes 19 s, which exceeds the timeout of a short message.
+    cluster.network.limit_link(1, 800_000);
+    let locations = vec![create_location(&tree, &[0])];
+    let meter = TransferMeter::default();
+    assert_eq!(cluster.get_replication(1).fetch_objects(locations, &meter).await, [Ok(())]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_replicas_of_many_long_trees_do_not_all_travel_in_one_message() {
+    let (cluster, blob) = (TestCluster::start(3), create_blob(0, 1));
+    let trees = Vec::from_iter((0..20).map(|seed| create_long_tree(seed, 10_000, &blob)));
+    let store = &cluster.get_node(0).store;
+    trees.iter().chain([&blob]).for_each(|object| store.insert_cached(object.clone()));
+    let locations = trees.iter().map(|tree| create_location(tree, &[0])).collect();
+    let results =
+        cluster.get_replication(0).persist_objects(Grant::for_root(TENANT, 0), locations).await;
+    assert_eq!(results, [Ok(()); 20]);
+    // Of the 60 MB, the first message carries 32 MiB and one more tree.
+    assert!(cluster.get_replication(1).get_health().received_bytes > 20_000_000);
 }

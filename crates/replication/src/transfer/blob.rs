@@ -132,7 +132,8 @@ impl State {
         depth: u32,
     ) -> Option<Opening> {
         let size_bytes = handle.size / CHUNK_BYTES * size_of::<Hash>() as u64;
-        let request = ReadObjects { hashes: vec![handle.hash], mode, depths: vec![depth] };
+        let (hashes, depths) = (vec![handle.hash], vec![depth]);
+        let request = ReadObjects { hashes, mode, depths, expected_bytes: size_bytes };
         match self.call(node, request, size_bytes).await?.pop()? {
             Content::ChunkHashes(bytes) => {
                 let verified =

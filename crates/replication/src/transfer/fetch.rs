@@ -77,7 +77,7 @@ impl State {
                     let (depth, sources) = (watch::Sender::new(ROOT_DEPTH), Default::default());
                     let deferred_sources = NodeList::new();
                     let mut download =
-                        Download { handle, sources, deferred_sources, progress, depth };
+                        Download { handle, length: 0, sources, deferred_sources, progress, depth };
                     self.set_sources(&mut download, &holders);
                     let (depth, added_sources) = (download.depth.subscribe(), NodeList::new());
                     downloads.push(download);

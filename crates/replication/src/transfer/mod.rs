@@ -113,6 +113,8 @@ struct DownloadEntry {
 /// One object that this node is fetching.
 struct Download {
     handle: Handle,
+    /// Of a long tree or thunk, once a source has named it. Otherwise 0.
+    length: u64,
     sources: hedging::Sources,
     /// The sources that were late. No hedge returns to them.
     deferred_sources: NodeList,

@@ -28,7 +28,7 @@ pub fn register_handlers(state: &Arc<State>) {
 async fn handle_read_objects(
     state: Arc<State>,
     reader: NodeIndex,
-    ReadObjects { hashes, mode, depths }: ReadObjects,
+    ReadObjects { hashes, mode, depths, expected_bytes }: ReadObjects,
 ) -> Option<Vec<Content>> {
     state.transfers.link.lock().record_request(reader);
     let forwarded = hashes.iter().zip(&depths).filter(|_| mode == ReadMode::Forwarded);
@@ -55,6 +55,9 @@ async fn handle_read_objects(
             let depth = depths.get(index).copied().unwrap_or(ROOT_DEPTH);
             let content = state.read_content(hash, reader, mode, depth).unwrap_or(Content::Absent);
             if let Content::Object(_, bytes) = &content {
+                if bytes.len() as u64 > expected_bytes.max(MAX_REPLY_BYTES) {
+                    return Content::Length(bytes.len() as u64);
+                }
                 reply_bytes += bytes.len() as u64;
                 state.transfers.sent_bytes.add_bytes(bytes.len());
             }

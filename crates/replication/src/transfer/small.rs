@@ -3,7 +3,7 @@
 use super::fetch::create_placeholder;
 use super::forwarding::BLOCKED_DEPTH;
 use super::hedging::run_until;
-use super::{Download, TransferMeter, estimate_length};
+use super::{Download, SMALL_OBJECT_WINDOW_BYTES, TransferMeter, estimate_length};
 use crate::messages::{Content, ReadMode, ReadObjects};
 use crate::state::State;
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -43,7 +43,8 @@ impl State {
                     continue;
                 };
                 let batch = batches.entry(source).or_default();
-                batch.size_bytes += ENTRY_BYTES + estimate_length(&download.handle);
+                batch.size_bytes +=
+                    ENTRY_BYTES + download.length.max(estimate_length(&download.handle));
                 batch.downloads.push(download);
                 if batch.size_bytes >= MAX_BATCH_BYTES {
                     replies.push(self.download_batch(source, std::mem::take(batch), meter));
@@ -69,13 +70,16 @@ impl State {
         meter: &TransferMeter,
     ) -> Vec<Download> {
         // A forwarded read waits for another node's download, so holding permits could deadlock.
-        let permit_count = if mode == ReadMode::Forwarded { 0 } else { size_bytes as u32 };
+        let permit_count = match mode {
+            ReadMode::Forwarded => 0,
+            _ => size_bytes.min(SMALL_OBJECT_WINDOW_BYTES as u64) as u32,
+        };
         let _permits = self.transfers.small_object_window.acquire_many(permit_count).await;
 
         let hashes = downloads.iter().map(|download| download.handle.hash).collect();
         let forwarded = downloads.iter().filter(|_| mode == ReadMode::Forwarded);
-        let request =
-            ReadObjects { hashes, mode, depths: forwarded.map(Download::get_depth).collect() };
+        let depths = forwarded.map(Download::get_depth).collect();
+        let request = ReadObjects { hashes, mode, depths, expected_bytes: size_bytes };
         let (request_time, call) = (Instant::now(), self.call(node, request, size_bytes));
         let list_alternatives =
             || downloads.iter().flat_map(|download| self.list_alternatives(download)).collect();
@@ -137,6 +141,10 @@ impl State {
                         download.follow_redirect(node, &position);
                     }
                     Content::Deferred => download.sources.push((node, mode)),
+                    Content::Length(length) if length > download.length => {
+                        download.length = length;
+                        download.sources.push((node, mode));
+                    }
                     _ => {}
                 }
                 unfinished.push(download);

@@ -80,7 +80,8 @@ impl State {
             return self.run_work(size_bytes, read_blobs).await;
         }
         let hashes = handles.iter().map(|handle| handle.hash).collect();
-        let request = ReadObjects { hashes, mode: ReadMode::Direct, depths: Vec::new() };
+        let (mode, depths) = (ReadMode::Direct, Vec::new());
+        let request = ReadObjects { hashes, mode, depths, expected_bytes: size_bytes };
         let request_time = Instant::now();
         let Some(contents) = self.call(source, request, size_bytes).await else {
             return Vec::new();

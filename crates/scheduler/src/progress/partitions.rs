@@ -84,7 +84,8 @@ impl Progress {
     /// Returns `None`, and changes nothing, unless the run is a partition and both epochs of `message`
     /// are current.
     pub fn handle_owner_message(&mut self, message: OwnerMessage) -> Option<Acknowledgement> {
-        let (entries, acknowledgement) = self.boundary.as_mut()?.exchange.accept_message(message)?;
+        let (entries, acknowledgement) =
+            self.boundary.as_mut()?.exchange.accept_message(message)?;
         let (sender, _) = acknowledgement.sender;
         for entry in entries {
             let boundary = self.boundary.as_mut().expect(NO_PARTITION);

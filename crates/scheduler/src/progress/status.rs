@@ -124,8 +124,10 @@ impl Progress {
             Some(Blocker::DiskSpace)
         } else if self.is_backing_off() {
             Some(Blocker::Backoff)
+        } else if self.has_blocked_checks() {
+            Some(Blocker::BlockedChecks)
         } else {
-            self.has_blocked_checks().then_some(Blocker::BlockedChecks)
+            (self.find_wait_reason() == Some(WaitReason::Worker)).then_some(Blocker::NoWorker)
         }
     }
 

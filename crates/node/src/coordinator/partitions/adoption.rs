@@ -7,7 +7,9 @@ use crate::coordinator::driver::RunDriver;
 use crate::rpc::takeover::AdoptOwners;
 use futures::StreamExt;
 use hashfold_model::StepIndex;
-use hashfold_scheduler::{Epoch, Partition, PartitionLayout, Progress, ROOT_PARTITION, RunId, RunOwner};
+use hashfold_scheduler::{
+    Epoch, Partition, PartitionLayout, Progress, ROOT_PARTITION, RunId, RunOwner,
+};
 use std::sync::Arc;
 
 pub(in crate::coordinator) struct AdoptedOwners {

@@ -31,6 +31,9 @@ use tokio::{sync::oneshot, time::Instant};
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// An owner that is up but unreachable for this long counts as lost.
 const UNREACHABLE_OWNER_TIMEOUT: Duration = Duration::from_secs(2);
+/// So does a reachable one that answers no attempt of a call for this long. Its successor may succeed,
+/// and otherwise the job continues without partitions.
+const UNANSWERED_CALL_TIMEOUT: Duration = Duration::from_secs(120);
 
 pub(crate) enum PartitionEvent {
     Entries(OwnerMessage, oneshot::Sender<Acknowledgement>),
@@ -84,13 +87,15 @@ impl Coordinator {
         timeout: Duration,
     ) -> Result<R::Reply, OwnerUnreachable> {
         let calling = async {
-            let mut deadline = None;
+            let (mut deadline, start_time) = (None, Instant::now());
             loop {
                 if let Ok(reply) = self.transport.call(node, create_request(), timeout).await {
                     return Some(reply);
                 }
                 let now = Instant::now();
-                if self.transport.is_reachable(node) {
+                if now >= start_time + UNANSWERED_CALL_TIMEOUT {
+                    return None;
+                } else if self.transport.is_reachable(node) {
                     deadline = None;
                 } else if now >= *deadline.get_or_insert(now + UNREACHABLE_OWNER_TIMEOUT) {
                     return None;
@@ -142,7 +147,9 @@ impl RunDriver {
             PartitionEvent::Status { partition, sequence, status } => {
                 self.handle_partition_status(partition, sequence, status)
             }
-            PartitionEvent::InputRequest(request, reply) => self.queue_input_request(request, reply),
+            PartitionEvent::InputRequest(request, reply) => {
+                self.queue_input_request(request, reply)
+            }
         }
     }
 

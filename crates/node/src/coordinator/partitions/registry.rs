@@ -82,7 +82,9 @@ impl OwnedPartitions {
                 return;
             }
             for (index, owner) in replaced_owners {
-                let Some(known_owner) = partition.owners.get_mut(usize::from(*index)) else { return };
+                let Some(known_owner) = partition.owners.get_mut(usize::from(*index)) else {
+                    return;
+                };
                 *known_owner = std::cmp::max_by_key(*known_owner, *owner, |owner| owner.epoch);
             }
             partition.is_confirmed = true;

@@ -4,8 +4,8 @@ use super::root::TRANSFER_TIMEOUT;
 use super::{PartitionFailure, list_epochs};
 use crate::coordinator::driver::RunDriver;
 use crate::rpc::partitions::{PartitionSeal, SealPartition};
-use futures::future::{FutureExt, TryFutureExt, try_join_all};
-use hashfold_scheduler::{Seal, SealRejection, combine_seals};
+use futures::future::{FutureExt, try_join_all};
+use hashfold_scheduler::{PartitionIndex, Seal, SealRejection, combine_seals};
 use std::{collections::BTreeSet, time::Duration};
 use tokio::time::Instant;
 
@@ -14,13 +14,15 @@ const RETRY_DELAY_INCREMENT: Duration = Duration::from_millis(5);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// Once the retries have this delay, a stopped successor has sent every entry that it has.
 const UNCONFIRMED_IMPORT_DELAY: Duration = Duration::from_millis(50);
+/// Seals that stay inconsistent for this many rounds, or over a minute, end the partitions.
+const MAX_REJECTION_COUNT: u32 = 200;
 
-/// Yields `None` as soon as one of `calls` does.
-pub(super) fn join_calls<T>(
+/// `calls` are those of the partitions from 1. Yields the first partition whose call yields `None`.
+fn join_calls<T>(
     calls: Vec<impl Future<Output = Option<T>>>,
-) -> impl Future<Output = Option<Vec<T>>> {
-    let calls = calls.into_iter().map(|call| call.map(|reply| reply.ok_or(())));
-    try_join_all(calls).map_ok_or_else(|()| None, Some)
+) -> impl Future<Output = Result<Vec<T>, PartitionIndex>> {
+    let calls = (1..=PartitionIndex::MAX).zip(calls);
+    try_join_all(calls.map(|(partition, call)| call.map(move |reply| reply.ok_or(partition))))
 }
 
 impl RunDriver {
@@ -43,19 +45,26 @@ impl RunDriver {
 
     async fn collect_seals(&mut self, includes_answers: bool) -> Option<u64> {
         let (mut shared_prefixes, mut delay) = (BTreeSet::new(), Duration::ZERO);
-        let mut persists_outputs = false;
-        while !self.partition_failure.initialized() {
+        let (mut persists_outputs, mut rejection_count) = (false, 0);
+        while !self.partition_failure.initialized() && rejection_count < MAX_REJECTION_COUNT {
             self.stop_partition();
             let replies =
                 self.request_seals((includes_answers, persists_outputs), &shared_prefixes);
             let replies = self.serve_during(replies).await;
-            let Some(replies) = replies.filter(|replies| !self.has_unreachable_owner(replies))
-            else {
-                // The polls find the owner, and replace it. A cancelled job must execute nothing.
-                includes_answers.then_some(())?;
-                persists_outputs = false;
-                self.drive(|_| false).await;
-                continue;
+            let replies = match replies {
+                Ok(replies) if !self.has_unreachable_owner(&replies) => replies,
+                replies => {
+                    // A cancelled job must execute nothing.
+                    includes_answers.then_some(())?;
+                    // The polls find an owner that its peers cannot reach.
+                    if let Err(partition) = replies {
+                        let owner = self.partitions().owners[usize::from(partition)];
+                        self.replace_lost_owner(partition, owner);
+                    }
+                    persists_outputs = false;
+                    self.drive(|_| false).await;
+                    continue;
+                }
             };
             let (remote_seals, replies): (Vec<_>, Vec<_>) = replies.into_iter().unzip();
             for (partition, reply) in (1..=u8::MAX).zip(&replies) {
@@ -88,6 +97,7 @@ impl RunDriver {
                 Err(rejection) => {
                     tracing::debug!(job = %self.progress.context().job, %rejection, "sealing again");
                     self.serve_during(tokio::time::sleep(delay)).await;
+                    rejection_count += 1;
                     delay = MAX_RETRY_DELAY.min(delay + RETRY_DELAY_INCREMENT);
                 }
             }
@@ -105,7 +115,7 @@ impl RunDriver {
         &mut self,
         (includes_answers, persists_outputs): (bool, bool),
         shared_prefixes: &BTreeSet<u64>,
-    ) -> impl Future<Output = Option<Vec<(Seal, PartitionSeal)>>> + use<> {
+    ) -> impl Future<Output = Result<Vec<(Seal, PartitionSeal)>, PartitionIndex>> + use<> {
         self.advance_directive();
         let call_partition = |partition| {
             let directive = self.root().directive.clone();
@@ -130,7 +140,7 @@ impl RunDriver {
         self.root_mut().has_merged_answers = true;
         // Announcing and arbitrating a fault needs its step's ancestors.
         if replies.iter().any(|reply| reply.has_faults) {
-            let outcomes = join_calls(self.request_outcomes()).await?;
+            let outcomes = join_calls(self.request_outcomes()).await.ok()?;
             outcomes.into_iter().for_each(|outcomes| self.progress.merge_outcomes(outcomes));
         }
         let root = self.root_mut();

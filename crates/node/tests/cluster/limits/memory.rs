@@ -171,6 +171,33 @@ async fn requests_and_takeovers_wait_for_the_memory_of_other_graphs() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn taken_over_job_moves_to_a_node_that_has_memory_for_its_graph() {
+    let mut cluster = Cluster::start_with_options(3, |options| {
+        limit_memory(options);
+        (options.slot_count, options.control.descriptor.slot_count) = (0, 0);
+    })
+    .await;
+    // Node 1 has the most jobs, so the log chooses node 0.
+    for (salt, node) in [(0, 0), (1, 1), (3, 1), (2, 2)] {
+        let mut lines = create_padded_graph(&mut cluster, salt).await;
+        if node == 1 {
+            lines[1]["text"] = json!("short");
+        }
+        let (jobs, job) = (&cluster.nodes[&node].jobs, JobId([salt; 16]));
+        let description = parse_graph(&lines).encode().into();
+        jobs.submit_job(TENANT, job, description, JobOptions::default()).await.unwrap();
+        jobs.wait_until_accepted(TENANT, job).await.unwrap();
+    }
+    let job = JobId([2; 16]);
+    cluster.crash_node(2);
+    wait_for_status(&cluster, job, "node 0 to free memory").await;
+    wait_for_status(&cluster, job, "can execute steps").await;
+    let control = cluster.get_gateway().control();
+    assert_eq!(control.find_unfinished_job(job).unwrap().coordinator, 1);
+    assert_eq!([0, 1].map(|epoch| control.is_job_epoch_clean(job, epoch)), [false, true]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn job_waits_while_another_file_fills_the_disk() {
     let capacity_bytes = 64 << 20;
     for (part_count, part_bytes) in [(10, 2 << 20), (1, 20 << 20)] {

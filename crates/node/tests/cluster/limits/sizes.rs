@@ -310,3 +310,22 @@ async fn step_whose_literals_exceed_the_caches_finishes() {
     lines.push(cluster.upload_module("toolbox").await);
     cluster.run_checked(&lines).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn directory_or_thunk_that_fits_in_no_message_fails_its_step() {
+    let mut cluster = Cluster::start_with_options(3, |o| o.max_encoding_bytes = 10_000).await;
+    let body = format!("(call $set_result {})", format_self_application("(i32.const 20000)"));
+    let lines = [
+        cluster.upload_module("toolbox").await,
+        upload_procedure(&mut cluster, &body).await,
+        create_step("blob", "toolbox", "generate 20000 1", &[]),
+        json!({"name": "directory", "procedure": "toolbox", "args": ["split", "400"],
+            "inputs": ["blob"], "result": "directory"}),
+        create_step("caller", "module", "call", &[]),
+    ];
+    let report = cluster.run_lines(&lines).await;
+    for (index, name) in ["directory", "caller"].into_iter().enumerate() {
+        let error = get_error(&report, index);
+        assert!(error.contains(name) && error.contains("the limit is 10000"), "{error}");
+    }
+}

@@ -63,3 +63,21 @@ fn conditional_output_is_durable_only_for_the_owner_of_its_condition() {
         assert_eq!(progress.get_write_condition(), None);
     }
 }
+
+/// Its reply to the takeover may have been lost, or a handover may have brought it a stale binding.
+#[test]
+fn worker_that_ignores_a_step_gets_it_under_ever_higher_bindings() {
+    let mut progress = adopt_first_step(Binding::default().advance_by_assignment());
+    let ended_binding = (0..5).fold(Binding::default(), |b, _| b.advance_by_assignment());
+    let mut accepted_steps = std::collections::BTreeSet::new();
+    for elapsed_s in 0..12 {
+        progress.set_time(Duration::from_secs(elapsed_s));
+        progress.probe_workers();
+        while let Some((node, assignment)) = progress.poll_assignment() {
+            let accepted = assignment.steps.iter().filter(|step| step.binding > ended_binding);
+            accepted_steps.extend(accepted.map(|assigned| assigned.step));
+            progress.handle_assignment_reply(node, Ok(WorkerStatus::default()));
+        }
+    }
+    assert_eq!(accepted_steps, [0, 1].into());
+}
