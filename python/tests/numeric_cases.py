@@ -28,6 +28,11 @@ def compute_mann_kendall_variance(values: Any) -> Any:
     return count * (count - 1) * (2 * count + 5) / 18
 
 
+def count_pairs(point_count: int, distance: Any) -> Any:
+    tree = scipy.spatial.KDTree(np.linspace(0, 1, point_count)[:, None])
+    return tree.count_neighbors(tree, distance)
+
+
 def catch_error(function: Any, kind: Any = "all") -> float:
     options: Any = {kind: "raise"}
     try:
@@ -200,6 +205,23 @@ FUNCTIONS: dict[str, Callable[[Any], Any]] = {
     "einsum with lists": multiply_with_sublists,
     "dot with output": lambda x: np.dot(np.eye(2, dtype=int), [3, 4], np.zeros(2, int)).sum(),
     "selected copy": copy_selected,
+    "cast of a fill value": lambda x: catch_error(lambda: np.full(3, 1e20).astype(np.int32)),
+    "cast within 64 bits": lambda x: catch_error(lambda: np.full(3, 1e12).astype(np.int64)),
+    "underflow of a cast": lambda x: catch_error(lambda: np.full(3, 1e-60).astype(np.float32)),
+    "underflow of a product": lambda x: catch_error(lambda: np.full(200, 0.01).prod()),
+    "product of zero": lambda x: catch_error(lambda: np.prod(x[:9]) + np.prod([2.0], initial=0)),
+    "overflow beside NaN": lambda x: catch_error(
+        lambda: np.array([[np.nan, 1], [3e38, 3e38]], "f4").sum(axis=1)[1]
+    ),
+    "unselected NaN": lambda x: catch_error(
+        lambda: np.sum([np.nan, 1e308, 1e308], where=[False, True, True])
+    ),
+    "overflow of matmul beside NaN": lambda x: catch_error(
+        lambda: (np.array([[np.nan, 1], [1e308, 1e308]]) @ np.ones(2))[1]
+    ),
+    "overflow of reduceat": lambda x: catch_error(lambda: np.add.reduceat(x * 1e306, [0, 9])),
+    "outer division": lambda x: catch_error(lambda: np.divide.outer(x[1:4], x[:2])),
+    "scalar divmod": lambda x: catch_error(lambda: divmod(x[1], x[0])[0], "divide"),
     "deviation": lambda x: catch_error(lambda: np.nanstd(x) + np.nanvar(x.astype(int))),
     "deviation in xarray": lambda x: xr.DataArray(x, {"time": TIMES}).std().item(),
     "output that fits": lambda x: np.maximum(0, x.astype("int64"), out=np.zeros(len(x), int)).sum(),
@@ -314,6 +336,7 @@ FUNCTIONS: dict[str, Callable[[Any], Any]] = {
     "peak widths": lambda x: scipy.signal.peak_widths(x, scipy.signal.find_peaks(x)[0])[0].sum(),
     "index attribute": lambda x: (scipy.stats.binned_statistic(x, x).binnumber * 10**9).sum(),
     "neighbors": lambda x: scipy.spatial.KDTree(x[:, None]).query([[2.0]])[1][0] ** 5,
+    "pair count": lambda x: count_pairs(50_000, 2.0) + count_pairs(70_000, [0.0, 2.0]).sum(),
     "bincount": lambda x: (np.bincount(x.astype(int)) ** 5).sum(),
     "raveled index": lambda x: np.ravel_multi_index(np.unravel_index([7], (3, 4)), (4, 5))[0],
     "partition": lambda x: np.partition(x, np.array([5, 9]))[9],

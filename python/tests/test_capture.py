@@ -18,6 +18,7 @@ import hashfold
 import numpy as np
 import pandas as pd
 import pytest
+import xarray as xr
 from hashfold.functions.capture import write_script
 
 HELPERS = """
@@ -368,3 +369,56 @@ def test_data_frame_is_captured_by_value() -> None:
         pd.testing.assert_frame_equal(variables["root"], frame)
     with pytest.raises(hashfold.UnsupportedOperationError, match="DatetimeArray"):
         write_script(pd.DataFrame({"time": days.tz_localize("UTC")}), "frame")
+
+
+class Unit(enum.Enum):
+    factor: int
+    KILOMETER = 1, 1000
+
+    def __new__(cls, code: int, factor: int) -> "Unit":
+        member = object.__new__(cls)
+        member._value_, member.factor = code, factor
+        return member
+
+
+@pytest.mark.parametrize(
+    ("function", "message"),
+    [(lambda: Model.__subclasses__(), "__subclasses__"), (lambda: Unit.KILOMETER, "__new__")],
+)
+def test_class_that_would_lose_state_is_refused(function: Any, message: str) -> None:
+    with pytest.raises(hashfold.UnsupportedOperationError, match=message):
+        write_script(function, "function")
+
+
+@dataclasses.dataclass
+class Offsets:
+    height: float = dataclasses.field(default=2, metadata={"scale": 1000})
+    levels: list[int] | None = None
+    terms: tuple[int, ...] = ()
+    side: Side | None = None
+
+
+@dataclasses.dataclass
+class MoreOffsets(Offsets):
+    depth: int = 3
+
+
+def test_dataclass_fields_keep_their_metadata_and_types() -> None:
+    def describe_fields() -> Any:
+        height, _, terms, side, depth = dataclasses.fields(MoreOffsets())
+        return dict(height.metadata), height.type, terms.type, side.type == Side | None, depth.type
+
+    assert run_script(describe_fields) == describe_fields()
+    with pytest.raises(TypeError, match="annotation of this dataclass field"):
+        run_script(lambda: dataclasses.fields(Offsets)[1].type == list[int] | None)
+
+
+def test_xarray_objects_keep_their_indexes() -> None:
+    array = xr.DataArray([[1, 2], [3, 4]], {"lat": ("lat", [10, 0], {"a": 1}), "lon": [0, 20]})
+    labeled = array.drop_indexes("lon").assign_coords(zone=("lat", [5, 6])).set_xindex("zone")
+    stacked = array.stack(cell=["lat", "lon"])
+    for item in (labeled, stacked, stacked.to_dataset(name="pattern")):
+        actual = run_script(functools.partial(lambda value: value, item))
+        xr.testing.assert_identical(actual, item)
+        assert set(actual.xindexes) == set(item.xindexes)
+        xr.testing.assert_identical(actual.unstack(), item.unstack())

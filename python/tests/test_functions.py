@@ -3,6 +3,7 @@
 The tests of Python functions install the runtime in `XDG_DATA_HOME` if it is absent.
 """
 
+import dataclasses
 import functools
 import importlib
 import os
@@ -593,6 +594,77 @@ def test_changed_setting_that_cannot_be_copied_is_refused(
     exec(statement.replace("edited_source", repr(edited_source)), vars(table_package))
     with pytest.raises(hashfold.UnsupportedOperationError, match=f"tablelib -> {name}"):
         apply_function(table_package.get_settings, arrays[0], output_dtypes=[float])
+
+
+ENVIRONMENT_MODULE = """
+import configparser, dataclasses, datetime, os, pandas
+from time import time
+TODAY, MIDNIGHT = datetime.date.today(), pandas.Timestamp.now().normalize().to_pydatetime()
+OFFSETS = pandas.read_csv(PATH).offset if os.path.exists(PATH) else pandas.Series([0])
+@dataclasses.dataclass
+class Record:
+    created: datetime.datetime = dataclasses.field(default_factory=datetime.datetime.now)
+def get_settings(values, clock=time):
+    return values * 0 + [TODAY.toordinal(), MIDNIGHT.toordinal(), OFFSETS[0]]
+"""
+
+
+@needs_runtime
+def test_own_package_keeps_values_from_other_files_and_the_date(
+    arrays: Arrays, table_package: Any, tmp_path: Path
+) -> None:
+    def reload_package(text: str, path: Path) -> Any:
+        Path(table_package.__file__).write_text(f"PATH = {str(path)!r}{text}")
+        del sys.modules["tablelib"]
+        return __import__("tablelib")
+
+    values = xr.ones_like(arrays[0][:3, 0, 0], float).chunk(-1)
+    (tmp_path / "offsets.csv").write_text("offset\n5\n")
+    package = reload_package(ENVIRONMENT_MODULE, tmp_path / "offsets.csv")
+    result = apply_function(package.get_settings, values, output_dtypes=[float])
+    assert result.values.tolist() == package.get_settings(np.zeros(3)).tolist()
+
+    (tmp_path / "settings.ini").write_text("[bias]\noffset = 5\n")
+    text = f"{ENVIRONMENT_MODULE}SETTINGS = configparser.ConfigParser()\n"
+    text += f"SETTINGS.read({str(tmp_path / 'settings.ini')!r})\n"
+    package = reload_package(text, tmp_path / "offsets.csv")
+    with pytest.raises(hashfold.UnsupportedOperationError, match="tablelib -> SETTINGS"):
+        apply_function(package.get_settings, values, output_dtypes=[float])
+
+
+@needs_runtime
+def test_compiled_function_applies_its_signature(arrays: Arrays) -> None:
+    @numba.njit("UniTuple(int64, 2)(float64[:], float64)")
+    def count_periods(lengths: Any, period: Any) -> Any:
+        return lengths[0] / period, period * period - 10_266_755_620
+
+    def apply_to_lengths(values: Any) -> Any:
+        return np.array(count_periods(values * 250_000, np.float32(101_325)))
+
+    values = xr.ones_like(arrays[0][:2, 0, 0], float).chunk(-1)
+    assert apply_function(apply_to_lengths, values, output_dtypes=[float]).values.tolist() == [2, 5]
+
+
+@needs_runtime
+def test_function_gets_the_indexes_and_field_types_of_its_values(arrays: Arrays) -> None:
+    pattern = xr.DataArray([[1, 2], [3, 4]], {"y": [0, 1], "x": [0, 1]}).stack(cell=["y", "x"])
+
+    @dataclasses.dataclass
+    class Weights:
+        scale: float = 2
+        transform: Callable[[Any], Any] = abs
+
+    @dataclasses.dataclass
+    class MoreWeights(Weights):
+        offset: int = 0
+
+    def scale_block(block: Any) -> Any:
+        scale = sum(x.default for x in dataclasses.fields(MoreWeights) if x.type is float)  # type: ignore[misc]
+        return block * pattern.unstack().ndim * scale + len(block.xindexes)
+
+    lazy, eager = (item[:4, 0, 0].drop_indexes("time") for item in arrays)
+    actual = xr.map_blocks(scale_block, lazy.chunk(-1), template=lazy.chunk(-1))
+    np.testing.assert_allclose(actual.values, scale_block(eager), 1e-6)
 
 
 @needs_runtime

@@ -46,6 +46,25 @@ def test_decorators_agree_with_numba() -> None:
         np.testing.assert_array_equal(actual, expected, strict=True)
 
 
+@pytest.mark.parametrize(
+    "signatures",
+    [
+        "float64(float64, float64)",
+        "int64(f8, f8)",
+        "(float64, float64)",
+        ["int64(int64, int64)", "float32(float32, float32)", "float64(float64, float64)"],
+    ],
+)
+def test_signatures_of_jit_agree_with_numba(signatures: Any) -> None:
+    def compute_spread(first: Any, second: Any) -> Any:
+        return (first * first - second * second) / second
+
+    original: Any = numba.njit(signatures)(compute_spread)
+    substitute = plain_numba.njit(signatures)(compute_spread)
+    for arguments in [(np.float32(101335), np.float32(101325)), (5, 2), (5.0, 2)]:
+        assert substitute(*arguments) == original(*arguments)
+
+
 def test_date_finds_an_equal_standard_date() -> None:
     for module in (cftime, plain_cftime):
         assert module.DatetimeGregorian(2000, 12, 25) in {datetime.datetime(2000, 12, 25)}

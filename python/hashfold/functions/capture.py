@@ -134,7 +134,7 @@ def is_plain_data(value: Any) -> bool:
     if type(value) is str:
         return not os.path.isabs(value)
     if isinstance(value, np.ndarray | np.generic):
-        return value.dtype.kind in "biuf" and not is_extended_precision(value.dtype)
+        return value.dtype.kind in "biufmM" and not is_extended_precision(value.dtype)
     return value is None or type(value) in (bool, float, int)
 
 
@@ -365,6 +365,8 @@ class ScriptWriter:
         for name in source.imported_modules:
             if not (is_in_package if name.startswith(".") else self._can_import(name)):
                 raise CaptureError(f"it imports {name!r} in its body; import it outside")
+        if "__subclasses__" in source.attribute_names and not is_in_package:
+            raise CaptureError("it calls __subclasses__, but only named classes are captured")
         cells = dict(zip(function.__code__.co_freevars, function.__closure__ or (), strict=True))
         members = {}
         for name in source.outer_names:
@@ -406,6 +408,15 @@ class ScriptWriter:
 
     def encode_call(self, name: str, *arguments: Any) -> str:
         return f"{name}({', '.join(map(self.encode_value, arguments))})"
+
+    def try_encode_value(self, value: Any) -> str | None:
+        """Returns `None`, and leaves the script unchanged, if `value` cannot be captured."""
+        state = ([*self.statements], {**self._variables}, {*self.package_names}, [*self.path])
+        try:
+            return self.encode_value(value)
+        except CaptureError:
+            self.statements[:], self._variables, self.package_names, self.path = state
+            return None
 
     def _encode_array(self, array: Any) -> str:
         if array.dtype.kind == "O":
@@ -450,7 +461,11 @@ class ScriptWriter:
             return self.encode_call("xarray.Variable", value.dims, value.data, value.attrs)
         if kind is xr.DataArray:
             fields = (value.data, dict(value.coords.variables), value.dims, value.name, value.attrs)  # type: ignore[assignment]
-            return self.encode_call("xarray.DataArray", *fields)
+            expression = self.encode_call("xarray.DataArray", *fields)
+            if indexes := objects.describe_indexes(value):
+                function = self.encode_value(objects.restore_indexes)
+                return f"{function}({expression}, {self.encode_value(indexes)})"
+            return expression
         return None
 
     def restore_shared_memory(self) -> None:

@@ -34,7 +34,17 @@ OPERATOR_UFUNC_NAMES = {
     "floordiv": "floor_divide",
     "mod": "remainder",
     "pow": "power",
+    "divmod": "divmod",
 }
+# By a ufunc's method, its positional parameters after the array.
+REDUCTION_PARAMETERS = {
+    "reduce": ("axis", "dtype", "out", "keepdims", "initial", "where"),
+    "accumulate": ("axis", "dtype", "out"),
+    "reduceat": ("indices", "axis", "dtype", "out"),
+}
+
+# Maps a mask of each operand to the mask of the results that any marked element enters.
+MaskCombiner = Callable[..., Any]
 
 state = SimpleNamespace(is_installed=False, is_checking=False)
 
@@ -52,21 +62,50 @@ def get_selection(options: Any) -> Any:
     return True if selection is vars(np)["_NoValue"] else selection
 
 
-def find_errors(name: str, operands: Sequence[Any], result: Any) -> dict[str, Any]:
-    """By kind, the elements of `result` that have the error."""
+def combine_elementwise(*masks: Any) -> Any:
+    return functools.reduce(np.logical_or, masks)
+
+
+def combine_factors(options: Any, left: Any, right: Any) -> Any:
+    """For `matmul` with `options`."""
+    axes = {name: options[name] for name in ("axes",) if name in options}
+    ones = [np.ones_like(left), np.ones_like(right)]
+    return np.matmul(left, ones[1], **axes) | np.matmul(ones[0], right, **axes)
+
+
+def combine_reduced(method: str, options: Any, mask: Any, initial_mask: Any = False) -> Any:
+    """For a reduction by `method` with `options`."""
+    selected = {name: options[name] for name in options.keys() - {"dtype", "initial", "out"}}
+    return getattr(np.logical_or, method)(mask, **selected) | initial_mask
+
+
+def find_cast_errors(operand: Any, result: Any) -> dict[str, Any]:
+    if operand.dtype.kind == "f" and result.dtype.kind in "iu":
+        # The processor converts to a signed integer of 32 or 64 bits, which is then truncated.
+        limit = 2.0**31 if np.can_cast(result.dtype, np.intc) else 2.0**63
+        values = np.trunc(operand.astype(np.float64))
+        upper_limit = 2 * limit if result.dtype == np.uint64 else limit
+        return {"invalid": ~((values >= -limit) & (values < upper_limit))}
+    errors = find_errors("cast", [operand], result, combine_elementwise)
+    if operand.dtype.kind == result.dtype.kind == "f" and result.itemsize < operand.itemsize:
+        errors["under"] = (np.abs(operand) < np.finfo(result.dtype).tiny) & (result != operand)
+    return errors
+
+
+def find_errors(
+    name: str, operands: Sequence[Any], result: Any, combine_masks: MaskCombiner
+) -> dict[str, Any]:
+    """By kind, the elements of `result` that have the error. `name` is that of a ufunc."""
     if result.dtype.kind in "iu":
         return {"divide": operands[-1] == 0} if name in DIVISION_NAMES else {}
     if result.dtype.kind not in "fc" or (name not in UNDERFLOW_NAMES and np.isfinite(result).all()):
         return {}
-    has_nan, is_finite, has_zero = (
-        functools.reduce(combine, map(test, operands))
-        for combine, test in (
-            (np.logical_or, np.isnan),
-            (np.logical_and, np.isfinite),
-            (np.logical_or, np.logical_not),
-        )
+    has_nan, has_infinity, has_zero = (
+        combine_masks(*map(test, operands)) for test in (np.isnan, np.isinf, np.logical_not)
     )
-    is_infinite, is_pole = np.isinf(result) & is_finite, has_zero | (name in POLE_NAMES)
+    is_finite = ~(has_nan | has_infinity)
+    is_infinite = np.isinf(result) & is_finite
+    is_pole = (has_zero & (name not in ("add", "multiply", "matmul"))) | (name in POLE_NAMES)
     is_tiny = (np.abs(result) < np.finfo(result.dtype).tiny) & (name in UNDERFLOW_NAMES)
     return {
         "divide": is_infinite & is_pole,
@@ -91,9 +130,14 @@ def report_error(kind: str, name: str) -> None:
 
 
 def call_and_report(
-    function: Callable[[], Any], name: str, operands: Sequence[Any], is_selected: Any = True
+    function: Callable[[], Any],
+    name: str,
+    operands: Sequence[Any],
+    is_selected: Any = True,
+    combine_masks: MaskCombiner = combine_elementwise,
+    method: str | None = None,
 ) -> Any:
-    """Unless `name` is that of an elementwise ufunc, any element may enter any result."""
+    """`name` is that of a ufunc, or `cast`. The message names a reduction's `method` instead."""
     plain_types = (np.ndarray, np.generic, int, float, complex, list, tuple)
     if state.is_checking or not all(isinstance(item, plain_types) for item in operands):
         return function()
@@ -108,17 +152,15 @@ def call_and_report(
     state.is_checking = True
     try:
         values = np.asarray(first)
-        if name == "cast" and values.dtype.kind in "iu" and arrays[0].dtype.kind == "f":
-            errors = {"invalid": ~np.isfinite(arrays[0])}
+        if name == "cast":
+            errors = find_cast_errors(arrays[0], values)
         else:
-            if name in ("reduce", "accumulate", "matmul"):
-                arrays = [np.max(np.abs(item), initial=1) for item in arrays]
-            errors = find_errors(name, arrays, values)
+            errors = find_errors(name, arrays, values, combine_masks)
         kinds = [kind for kind, elements in errors.items() if np.any(elements & is_selected)]
     finally:
         state.is_checking = False
     for kind in kinds:
-        report_error(kind, name)
+        report_error(kind, method or name)
     return result
 
 
@@ -129,16 +171,35 @@ def wrap_call(original: Any) -> Any:
         if id(vars(np).get(name)) != id(ufunc) or (ufunc.signature and name != "matmul"):
             return function()
         is_selected = np.asarray(get_selection(options))
-        return call_and_report(function, name, arguments[: ufunc.nin], is_selected)
+        combine_masks: MaskCombiner = combine_elementwise
+        if name == "matmul":
+            combine_masks = functools.partial(combine_factors, options)
+        return call_and_report(function, name, arguments[: ufunc.nin], is_selected, combine_masks)
 
     return call_ufunc
 
 
-def wrap_reduction(name: str, original: Any) -> Any:
+def wrap_outer(original: Any) -> Any:
+    def apply_to_pairs(ufunc: Any, /, *arguments: Any, **options: Any) -> Any:
+        function, name = functools.partial(original, ufunc, *arguments, **options), ufunc.__name__
+        if id(vars(np).get(name)) != id(ufunc):
+            return function()
+        is_selected = np.asarray(get_selection(options))
+        return call_and_report(function, name, arguments[:2], is_selected, np.logical_or.outer)
+
+    return apply_to_pairs
+
+
+def wrap_reduction(method: str, original: Any) -> Any:
     def reduce_array(ufunc: Any, /, array: Any, *arguments: Any, **options: Any) -> Any:
         function = functools.partial(original, ufunc, array, *arguments, **options)
-        is_checked = ufunc in (np.add, np.multiply)
-        return call_and_report(function, name, [array]) if is_checked else function()
+        if ufunc not in (np.add, np.multiply):
+            return function()
+        given = dict(zip(REDUCTION_PARAMETERS[method], arguments, strict=False)) | options
+        given = {name: item for name, item in given.items() if item is not vars(np)["_NoValue"]}
+        operands = [array] if given.get("initial") is None else [array, given["initial"]]
+        combine_masks = functools.partial(combine_reduced, method, given)
+        return call_and_report(function, ufunc.__name__, operands, True, combine_masks, method)
 
     return reduce_array
 
@@ -166,7 +227,8 @@ def install_error_checks() -> None:
     state.is_installed = True
     wrap_attribute(np.ufunc, "__call__", wrap_call)
     wrap_attribute(np.ndarray, "astype", wrap_conversion)
-    for name in ("reduce", "accumulate"):
+    wrap_attribute(np.ufunc, "outer", wrap_outer)
+    for name in REDUCTION_PARAMETERS:
         wrap_attribute(np.ufunc, name, functools.partial(wrap_reduction, name))
     rebind_reductions()
     for owner in (np.float32, np.float64, np.int16, np.int32, np.int64):

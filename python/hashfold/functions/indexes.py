@@ -263,6 +263,20 @@ def wrap_take(original: Any) -> Any:
     return take_elements
 
 
+def wrap_pair_count(original: Any) -> Any:
+    """SciPy counts in `intp`, but sums weights in `float64`, which is exact for any two trees."""
+
+    def count_neighbors(
+        tree: Any, /, other: Any, r: Any, p: Any = 2.0, weights: Any = None, cumulative: Any = True
+    ) -> Any:
+        if weights is not None or int(tree.n) * int(other.n) <= sys.maxsize:
+            return original(tree, other, r, p, weights, cumulative)
+        counts = original(tree, other, r, p, (np.ones(tree.n), np.ones(other.n)), cumulative)
+        return counts.astype(np.int64) if np.ndim(counts) else int(counts)
+
+    return count_neighbors
+
+
 def install_promotions() -> None:
     vars(builtins).update(
         {
@@ -287,3 +301,4 @@ def install_promotions() -> None:
     wrap_attribute(np.random.Generator, "integers", wrap_integer_sampler)
     wrap_attribute(sys.modules["pandas._libs.lib"], "maybe_convert_objects", wrap_inference)
     wrap_attribute(np.ndarray, "take", wrap_take)
+    wrap_attribute(sys.modules["scipy.spatial"].cKDTree, "count_neighbors", wrap_pair_count)

@@ -13,6 +13,7 @@ from hashfold.arrays.expressions.calls import Call, CallResult, Layout, Procedur
 from hashfold.errors import InvalidInputError
 from hashfold.functions import checks, guest
 from hashfold.functions.gufuncs import copy_operand, encode_dates, find_calendar
+from hashfold.functions.objects import call_with_indexes, describe_indexes
 from hashfold.functions.procedures import PythonFunction, WasmFunction, get_function_name
 
 Grid = dict[Hashable, blocks.Index]
@@ -188,6 +189,9 @@ def map_blocks(
         outputs = [(key, variable.dims) for key, variable in variables.items()]
         for key in template.coords.variables:
             add_input(template[key].variable, result_grid)
+        indexes = [describe_indexes(item) if is_xarray(item) else {} for item in arguments]
+        if any(indexes):
+            function = functools.partial(call_with_indexes, function, indexes)
         fields = (function, encoded_arguments, outputs)
         coordinates = [(key, item.dims) for key, item in template.coords.variables.items()]
         adapter = functools.partial(checks.call_with_coordinates, *fields, coordinates)

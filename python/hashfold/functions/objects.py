@@ -7,9 +7,12 @@ import dataclasses
 import datetime
 import enum
 import functools
+import importlib
 import inspect
 import logging
 import re
+import types
+import typing
 import uuid
 from types import (
     GetSetDescriptorType,
@@ -61,11 +64,40 @@ def is_generated(member: Any) -> bool:
     return is_standard or "__create_fn__" in code.co_qualname or "namedtuple_" in module_name
 
 
+def create_uncaptured_type(message: str) -> Any:
+    """Runs in the sandbox. Most programs never read a field's type, so only a use of it fails."""
+
+    def raise_error(*_: Any) -> Any:
+        raise TypeError(message)
+
+    names = ("__call__", "__eq__", "__getattribute__", "__hash__", "__repr__")
+    return type("UncapturedType", (), dict.fromkeys(names, raise_error))()
+
+
+def encode_annotation(writer: "ScriptWriter", annotation: Any) -> str:
+    origin = typing.get_origin(annotation)
+    if type(annotation) is types.GenericAlias:
+        if expression := writer.try_encode_value((origin, annotation.__args__)):
+            return f"types.GenericAlias(*{expression})"
+    elif origin in (typing.Union, types.UnionType):
+        members = tuple(None if item is types.NoneType else item for item in annotation.__args__)
+        if expression := writer.try_encode_value(members):
+            return f"import_module('typing').Union[{expression}]"
+    elif origin is None and (expression := writer.try_encode_value(annotation)):
+        return expression
+    message = "the annotation of this dataclass field cannot be captured; see use_packages"
+    return writer.encode_call(writer.encode_value(create_uncaptured_type), message)
+
+
 def declare_class(writer: "ScriptWriter", cls: Any) -> tuple[str, list[str]]:
     """Returns its variable, and the names of the members that it has already."""
     if issubclass(cls, enum.Enum):
-        if any(not is_generated(getattr(cls, name)) for name in ("__init__", "_missing_")):
-            raise CaptureError("its enumeration has __init__ or _missing_; see use_packages")
+        # An enumeration's own `__new__` is kept under this name.
+        names = ("__init__", "__new_member__", "_missing_")
+        if any(not is_generated(getattr(cls, name)) for name in names if hasattr(cls, name)):
+            raise CaptureError(
+                "its enumeration has __init__, __new__ or _missing_; see use_packages"
+            )
         *mixins, base = cls.__bases__
         members = tuple((name, item.value) for name, item in cls.__members__.items())
         factory = functools.partial(base, type=mixins[0]) if mixins else base
@@ -91,6 +123,7 @@ def declare_class(writer: "ScriptWriter", cls: Any) -> tuple[str, list[str]]:
         if field._field_type is not dataclasses._FIELD_CLASSVAR:  # type: ignore[attr-defined]
             options = {key: getattr(field, key) for key in FIELD_OPTIONS}
             options = {k: item for k, item in options.items() if type(item) is not MISSING_TYPE}
+            options |= {"metadata": dict(field.metadata)} if field.metadata else {}
             factory = writer.encode_value(functools.partial(dataclasses.field, **options))
             writer.statements.append(f"{variable}.{name} = {factory}()")
             annotations[name] = object if field in dataclasses.fields(cls) else dataclasses.InitVar
@@ -100,6 +133,12 @@ def declare_class(writer: "ScriptWriter", cls: Any) -> tuple[str, list[str]]:
     # The generated `__init__` calls this only if it exists by then.
     writer.statements += [f"{variable}.__post_init__ = None"] * ("__post_init__" in vars(cls))
     writer.statements.append(f"{decorator}({variable})")
+    for name in (name for name, annotation in annotations.items() if annotation is object):
+        expression = encode_annotation(writer, fields[name].type)
+        field_type = f"{variable}.__dataclass_fields__[{name!r}].type"
+        writer.statements.append(
+            f"{field_type} = {variable}.__annotations__[{name!r}] = {expression}"
+        )
     return variable, []
 
 
@@ -153,9 +192,27 @@ def encode_instance(writer: "ScriptWriter", value: Any) -> str:
     return variable
 
 
+def format_numba_type(item: Any) -> str:
+    """As in the text of a signature. An array's number of dimensions is omitted."""
+    kinds: Any = importlib.import_module("numba.core.types")
+    if isinstance(item, kinds.Array):
+        return f"{format_numba_type(item.dtype)}[:]"
+    if isinstance(item, kinds.BaseTuple):
+        return f"Tuple([{', '.join(map(format_numba_type, item))}])"
+    return str(item) if str(item).isidentifier() else type(item).__name__
+
+
 def describe_numba_function(value: Any) -> tuple[Any, ...] | None:
     if hasattr(value, "py_func"):
-        return (detect_overflow, value.py_func)
+        # Without explicit signatures, it can compile, and lists only those of earlier calls.
+        signatures = [
+            f"{format_numba_type(item.return_type)}({', '.join(map(format_numba_type, item.args))})"
+            for item in (() if value._can_compile else value.nopython_signatures)
+        ]
+        if not (signatures or value.locals):
+            return (detect_overflow, value.py_func)
+        local_types = {name: format_numba_type(item) for name, item in value.locals.items()}
+        return (call_decorator, "jit", (signatures, local_types), value.py_func)
     if type(value).__name__ == "DUFunc":
         # Without explicit signatures, `types` lists only those of earlier calls.
         loops = [item.split("->") for item in value.types] if value._frozen else []
@@ -189,6 +246,44 @@ def create_series(values: Any, index: Any, name: Any, attributes: Any) -> Any:
     series = pd.Series(values, index, values.dtype, name)
     series.attrs = attributes
     return series
+
+
+def describe_indexes(item: xr.DataArray | xr.Dataset) -> dict[Any, Any]:
+    """How the indexes differ from those that a constructor creates, for `restore_indexes`.
+
+    By a coordinate's name: its `MultiIndex`, or else whether it has an index.
+    """
+    indexes: dict[Any, Any] = {}
+    for name, variable in item.coords.variables.items():
+        index = item.xindexes.get(name)
+        if isinstance(index, xr.indexes.PandasMultiIndex):
+            indexes |= {name: index.index} if name == index.dim else {}
+        elif index is None and variable.dims == (name,):
+            indexes[name] = False
+        elif isinstance(index, xr.indexes.PandasIndex) and variable.dims != (name,):
+            indexes[name] = True
+    return indexes
+
+
+def restore_indexes(item: Any, indexes: dict[Any, Any]) -> Any:
+    """Runs in the sandbox."""
+    for name, index in indexes.items():
+        if isinstance(index, bool):
+            item = item.set_xindex(name) if index else item.drop_indexes(name)
+            continue
+        coordinates = xr.Coordinates.from_pandas_multiindex(index, name)
+        for key, variable in coordinates.variables.items():
+            variable.attrs = item[key].attrs
+        item = item.drop_vars(list(coordinates)).assign_coords(coordinates)
+    return item
+
+
+def create_dataset(indexes: dict[Any, Any], *arguments: Any) -> Any:
+    return restore_indexes(xr.Dataset(*arguments), indexes)
+
+
+def call_with_indexes(function: Any, indexes: list[dict[Any, Any]], *arguments: Any) -> Any:
+    return function(*map(restore_indexes, arguments, indexes))
 
 
 def describe_pandas_object(value: Any) -> tuple[Any, ...] | None:
@@ -246,7 +341,8 @@ def describe_library_object(value: Any) -> tuple[Any, ...] | None:
     if kind in (collections.Counter, collections.OrderedDict):
         return kind, dict(value)
     if kind is xr.Dataset:
-        return kind, dict(value.data_vars.variables), dict(value.coords.variables), value.attrs
+        fields = (dict(value.data_vars.variables), dict(value.coords.variables), value.attrs)
+        return create_dataset, describe_indexes(value), *fields
     if isinstance(value, cftime.datetime):
         names = ("year", "month", "day", "hour", "minute", "second", "microsecond")
         calendar = {"calendar": value.calendar} if kind is cftime.datetime else {}

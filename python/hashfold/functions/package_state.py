@@ -1,7 +1,8 @@
 """Compares the variables of local packages with those that a step would have.
 
-A new process imports the packages and runs the script that restores their settings. Any variable
-that then differs from this process's would give the step a stale value, whatever its type.
+A new process imports the packages with a step's files and date, and runs the script that restores
+their settings. Any variable that then differs from this process's would give the step a stale
+value, whatever its type.
 """
 
 import contextvars
@@ -33,7 +34,7 @@ import numpy as np
 import pandas as pd
 import xarray as xr
 
-from hashfold.functions import objects, packages
+from hashfold.functions import import_environment, objects, packages
 from hashfold.functions.sources import CaptureError
 
 IMPLICIT_NAMES = re.compile(
@@ -180,6 +181,7 @@ class StateReader:
         return [list(item) if isinstance(item, Iterator) else item for item in reduction]
 
     def compute_digest(self, value: Any) -> bytes:
+        value = import_environment.find_original(value)
         kind = type(value)
         if id(value) in self._digests:
             return self._digests[id(value)][0]
@@ -229,10 +231,12 @@ class StateReader:
 
 def write_restored_digests(script: str, module_names: list[str], output_path: str) -> None:
     """Runs in the new process."""
-    for name in module_names:
-        importlib.import_module(name)
+    package_names = {name.partition(".")[0] for name in module_names}
+    with import_environment.emulate_step(package_names):
+        for name in module_names:
+            importlib.import_module(name)
     exec(script, {})
-    reader = StateReader(name.partition(".")[0] for name in module_names)
+    reader = StateReader(package_names)
     digests = {path: item.digest for path, item in reader.read_variables(module_names).items()}
     Path(output_path).write_bytes(pickle.dumps(digests))
 

@@ -1,6 +1,8 @@
 """Numba's decorators, which here leave a function to the interpreter."""
 
+import ast
 import functools
+import inspect
 import re
 import warnings
 from collections.abc import Callable, Sequence
@@ -14,6 +16,10 @@ Function = Callable[..., Any]
 prange = range
 # The function that `detect_overflow` is running, if any. The sandbox has one thread.
 active_functions: list[Any] = []
+# A value of these types in a signature needs no conversion.
+UNCONVERTED_NAMES = ("none", "Omitted", "string", "unicode_type", "void")
+SCALAR_PATTERN = re.compile(r"bool|(complex|float|u?int)\d+|u?intc|[cfiu]\d+|b1|double")
+SCALAR_ALIASES = {"boolean": "bool", "bool_": "bool", "int_": "int64", "intp": "int64"}
 
 
 class Type:
@@ -23,16 +29,16 @@ class Type:
         self.name = name
 
     def __getitem__(self, _key: Any) -> "Type":
-        return self
+        return Type(f"{self.name}[:]")
 
     def __call__(self, *arguments: Any) -> Any:
         if all(isinstance(item, Type) for item in arguments):
-            return ", ".join(item.name for item in (self, *arguments))
+            return f"{self.name}({', '.join(item.name for item in arguments)})"
         return np.dtype(self.name).type(*arguments)
 
     @property
     def dtype(self) -> np.dtype[Any]:
-        return np.dtype(self.name)
+        return np.dtype(self.name.removesuffix("[:]"))
 
 
 boolean, void = Type("bool"), Type("void")
@@ -86,12 +92,92 @@ def detect_overflow(function: Any) -> Any:
     return call_function
 
 
-def jit(function: Any = None, **_options: Any) -> Any:
-    if not callable(function):
-        return jit
-    wrapper = detect_overflow(function)
-    wrapper.py_func = function
-    return wrapper
+def parse_type(node: ast.expr) -> Any:
+    """A scalar's dtype, a list of an array's dtype, a tuple of types, or `None` for any value."""
+    match node:
+        case ast.Name(name) if name in UNCONVERTED_NAMES:
+            return None
+        case ast.Name(name) if SCALAR_PATTERN.fullmatch(name := SCALAR_ALIASES.get(name, name)):
+            return np.dtype(name)
+        case ast.Subscript(element):
+            return [parse_type(element)]
+        case ast.Call(ast.Name("Tuple"), [ast.List(items) | ast.Tuple(items)]):
+            return tuple(map(parse_type, items))
+        case ast.Call(ast.Name("UniTuple"), [item, ast.Constant(int(count))]):
+            return (parse_type(item),) * count
+    raise TypeError(f"the Numba type {ast.unparse(node)} is not supported; omit the signature")
+
+
+@functools.cache
+def parse_signature(text: str) -> tuple[Any, tuple[Any, ...]]:
+    """The types of the result and of the parameters."""
+    node = ast.parse(text.strip(), mode="eval").body
+    if isinstance(node, ast.Call):
+        return parse_type(node.func), tuple(map(parse_type, node.args))
+    return None, tuple(map(parse_type, node.elts if isinstance(node, ast.Tuple) else [node]))
+
+
+def rate_conversion(value: Any, expected: Any) -> int:
+    """In Numba's order: 0 if exact, then a promotion, a safe and an unsafe cast, and no match."""
+    if isinstance(expected, tuple):
+        return max(map(rate_conversion, value, expected), default=0)
+    if expected is None:
+        return 0
+    actual = np.asarray(value).dtype
+    if isinstance(expected, list) or np.ndim(value) > 0:
+        return (
+            0 if np.ndim(value) > 0 and isinstance(expected, list) and [actual] == expected else 4
+        )
+    if not np.can_cast(actual, expected):
+        return 3
+    return 0 if actual == expected else 1 if actual.kind == expected.kind else 2
+
+
+def convert_value(value: Any, expected: Any) -> Any:
+    """Numba converts no array."""
+    if isinstance(expected, tuple):
+        return tuple(map(convert_value, value, expected))
+    return np.asarray(value).astype(expected)[()] if isinstance(expected, np.dtype) else value
+
+
+def apply_signatures(function: Function, texts: Sequence[str]) -> Function:
+    parameters = inspect.signature(function)
+
+    @functools.wraps(function)
+    def call_function(*arguments: Any, **options: Any) -> Any:
+        bound = parameters.bind(*arguments, **options)
+        bound.apply_defaults()
+        signatures = [
+            item for item in map(parse_signature, texts) if len(item[1]) == len(bound.args)
+        ]
+        if not signatures:
+            raise TypeError(f"no signature of {texts} has {len(bound.args)} parameters")
+        result_type, types = min(
+            signatures, key=lambda item: sorted(map(rate_conversion, bound.args, item[1]))[::-1]
+        )
+        return convert_value(function(*convert_value(bound.args, types)), result_type)
+
+    return call_function
+
+
+def jit(signatures: Any = None, locals: Any = None, **_options: Any) -> Any:
+    if callable(signatures):
+        return jit(None, locals)(signatures)
+    texts = [
+        item if isinstance(item, str) else f"({''.join(f'{part.name}, ' for part in item)})"
+        for item in (signatures if isinstance(signatures, list) else filter(None, [signatures]))
+    ]
+
+    def decorate(function: Function) -> Any:
+        def refuse_call(*_arguments: Any, **_options: Any) -> Any:
+            raise TypeError(f"the Numba option locals of {function.__name__} is not supported")
+
+        typed = apply_signatures(function, texts) if texts else function
+        wrapper = detect_overflow(refuse_call if locals else typed)
+        wrapper.py_func = function
+        return wrapper
+
+    return decorate
 
 
 njit = jit
