@@ -261,3 +261,25 @@ def test_empty_groups_of_lazy_labels_agree_with_xarray(name: str) -> None:
     actual = reduce_groups(convert_to_lazy)
     with xr.set_options(**PLAIN_OPTIONS):
         np.testing.assert_array_equal(actual, reduce_groups(np.asarray).astype(float))
+
+
+@pytest.mark.parametrize("name", ["first", "last"])
+def test_first_and_last_of_lazy_labels_are_refused(name: str) -> None:
+    labels = xr.DataArray(convert_to_lazy(np.array([0, 0, 1])), dims="time", name="region")
+    with pytest.raises(hashfold.UnsupportedOperationError, match=f"{name} of the groups"):
+        getattr(xr.DataArray([1.0, 2, 3], dims="time").groupby(labels), name)()
+
+
+@pytest.mark.parametrize("name", ["sum", "count", "any", "all", "mean", "max", "std"])
+@pytest.mark.parametrize("items", [[1, 0, 2], [1, np.nan, 2], [True, True, False]])
+def test_distinct_lazy_labels_keep_the_dtypes_of_xarray(name: str, items: list[Any]) -> None:
+    def reduce_groups(convert: Any) -> Any:
+        values, labels = (
+            xr.DataArray(convert(np.array(item)), dims="time", name="region")
+            for item in (items, [3, 5, 3])
+        )
+        return getattr(values.groupby(labels), name)().values
+
+    actual = reduce_groups(convert_to_lazy)
+    with xr.set_options(**PLAIN_OPTIONS):
+        np.testing.assert_array_equal(actual, reduce_groups(np.asarray), strict=True)

@@ -49,6 +49,10 @@ MAX_BATCHED_GROUP_ELEMENTS = rechunking.LINE_BLOCK_ELEMENTS // 4
 VariableReducer = Callable[[xr.Variable, list[Hashable]], xr.Variable]
 
 
+class ObservedGrouper(groupers.UniqueGrouper):
+    """Its labels are the distinct values of the lazy variable, so each group has an element."""
+
+
 def list_members(groups: Any) -> list[Index]:
     """The positions of each group that xarray iterates over."""
     positions = np.arange(groups.group1d.size)
@@ -207,6 +211,13 @@ def drop_non_numbers(groups: Any, statistic: str | None) -> Any:
     return groups
 
 
+def may_have_empty_groups(groups: Any, dim: Any) -> bool:
+    return not (
+        [type(item.grouper) for item in groups.groupers] == [ObservedGrouper]
+        and set(groups.encoded.codes.dims) <= set(groups._parse_dim(dim))
+    )
+
+
 @install_hook("reduce", groupby.DataArrayGroupByBase, groupby.DatasetGroupByBase)
 def reduce_groups(
     original: Original, groups: Any, /, func: Any, dim: Any = None, **options: Any
@@ -218,7 +229,10 @@ def reduce_groups(
         if statistic is None:
             refuse_operation(f"{func!r} of the groups of a lazy array", "Compute the labels. ")
         options.pop("shortcut", None), options.pop("axis", None)
-        return groups._flox_reduce(dim, func=statistic, fills_empty_groups=True, **options)
+        if may_have_empty_groups(groups, dim) or options.get("min_count"):
+            return groups._flox_reduce(dim, func=statistic, fills_empty_groups=True, **options)
+        # xarray's default of NaN would turn integers and booleans into floats.
+        return groups._flox_reduce(dim, func=statistic, fill_value=None, **options)
     if options.get("numeric_only"):
         groups = drop_non_numbers(groups, statistic)
     general_names = ("axis", "keep_attrs", "keepdims", "numeric_only", "shortcut")
@@ -234,6 +248,14 @@ def reduce_groups(
     )
     result = reducer.run_reduction(lambda groups: original(groups, func, dim, **options))
     return keep_requested_blocks(groups, result)
+
+
+@install_hook("_first_or_last", groupby.GroupBy)
+def select_first_or_last(original: Original, groups: Any, /, op: str, *args: Any) -> Any:
+    """Lazy labels list no members, from which xarray would conclude that each group has one."""
+    if is_lazy(groups.encoded.codes):
+        refuse_operation(f"{op} of the groups of a lazy array", "Compute the labels. ")
+    return original(groups, op, *args)
 
 
 @install_hook("quantile", groupby.GroupBy)
@@ -256,7 +278,7 @@ def resolve_labels(original: Original, resolved: Any) -> None:
     if isinstance(grouper, groupers.UniqueGrouper) and grouper.labels is None:
         group = groupby._resolve_group(resolved.obj, resolved.group)
         if isinstance(group, xr.DataArray) and isinstance(group.variable._data, LazyArray):
-            resolved.grouper = groupers.UniqueGrouper(labels=find_unique_values(group.data))
+            resolved.grouper = ObservedGrouper(labels=find_unique_values(group.data))
     original(resolved)
 
 
