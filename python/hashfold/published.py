@@ -2,6 +2,7 @@
 
 A published dataset is a tree. Its NetCDF file `SKELETON_NAME` has the attributes and the variables
 that were in memory. Each lazy variable is a scalar there, whose `TREE_ATTRIBUTE` names its result.
+A variable's own attributes have `ATTRIBUTE_PREFIX`, so that xarray decodes only its own encoding.
 """
 
 import functools
@@ -35,6 +36,60 @@ from hashfold.errors import InvalidInputError, UnsupportedFormatError
 from hashfold.refs import Ref, set_ref
 
 TREE_ATTRIBUTE = "hashfold_tree"
+COORDINATE_ATTRIBUTE = "hashfold_coordinate"
+DTYPE_ATTRIBUTE = "hashfold_dtype"
+ATTRIBUTE_PREFIX = "user_"
+
+
+def create_time_coder(variable: xr.Variable) -> xr.coders.CFDatetimeCoder:
+    dtype = np.dtype(variable.attrs.get(DTYPE_ATTRIBUTE, "M8[ns]"))
+    if dtype.kind == "O":
+        return xr.coders.CFDatetimeCoder(use_cftime=True)
+    unit: Any = np.datetime_data(dtype)[0]
+    return xr.coders.CFDatetimeCoder(use_cftime=False, time_unit=unit)
+
+
+def read_skeleton(path: Path) -> xr.Dataset:
+    """A placeholder keeps its `TREE_ATTRIBUTE`."""
+    raw = xr.load_dataset(path, engine="h5netcdf", decode_cf=False)
+    coders: Any = {key: create_time_coder(variable) for key, variable in raw.variables.items()}
+    # Only with this coder does a duration keep its stored resolution.
+    durations = xr.coders.CFTimedeltaCoder(decode_via_units=False)
+    skeleton = xr.decode_cf(
+        raw, decode_times=coders, decode_timedelta=durations, decode_coords=False
+    )
+    skeleton = skeleton.load().drop_encoding()
+    variables = skeleton.variables
+    coordinate_keys = [key for key in variables if COORDINATE_ATTRIBUTE in variables[key].attrs]
+    for variable in variables.values():
+        variable.attrs = {
+            name.removeprefix(ATTRIBUTE_PREFIX): value
+            for name, value in variable.attrs.items()
+            if name == TREE_ATTRIBUTE or name.startswith(ATTRIBUTE_PREFIX)
+        }
+    return skeleton.set_coords(coordinate_keys)
+
+
+def write_skeleton(skeleton: xr.Dataset, path: Path) -> None:
+    """Fails unless `read_skeleton` returns the same values."""
+    encoded = skeleton.reset_coords().drop_encoding()
+    for key, variable in encoded.variables.items():
+        variable.attrs = {
+            name if name == TREE_ATTRIBUTE else f"{ATTRIBUTE_PREFIX}{name}": value
+            for name, value in variable.attrs.items()
+        }
+        if key in skeleton.coords:
+            variable.attrs[COORDINATE_ATTRIBUTE] = 1
+        if isinstance(variable.dtype, np.dtype) and variable.dtype.kind in "MO":
+            variable.attrs[DTYPE_ATTRIBUTE] = variable.dtype.name
+    encoded.to_netcdf(path, engine="h5netcdf")
+    stored = read_skeleton(path)
+    for key, variable in skeleton.variables.items():
+        if not variable.equals(stored.variables[key]):
+            raise InvalidInputError(
+                f"NetCDF would change the values of variable {key!r}, such as a missing string; "
+                "convert it or fill its missing values first"
+            )
 
 
 def publish_dataset(
@@ -69,7 +124,7 @@ def publish_dataset(
         )
     with tempfile.TemporaryDirectory(prefix="hashfold-") as directory:
         path = Path(directory, SKELETON_NAME)
-        skeleton.to_netcdf(path, engine="h5netcdf")
+        write_skeleton(skeleton, path)
         connection = _native.RefConnection(client._connection)
         hash = connection.store_tree((SKELETON_NAME, path), trees)
     return set_ref(name, hash, if_version=if_version, client=client)
@@ -135,7 +190,7 @@ def open_result(file_system: TreeFileSystem, path: str) -> xr.Dataset:
         return array.to_dataset(name=metadata["name"] or "array")
     with tempfile.NamedTemporaryFile(prefix="hashfold-") as copy:
         Path(copy.name).write_bytes(read_file(file_system, file))
-        skeleton = xr.load_dataset(copy.name, engine="h5netcdf").drop_encoding()
+        skeleton = read_skeleton(Path(copy.name))
     variables = dict(skeleton.variables)
     for key, variable in variables.items():
         if (name := variable.attrs.pop(TREE_ATTRIBUTE, None)) is not None:

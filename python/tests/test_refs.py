@@ -48,6 +48,40 @@ def test_a_published_dataset_outlasts_its_job_and_is_the_next_input(
         hashfold.open_dataset(first.url)
 
 
+@pytest.mark.usefixtures("cluster")
+@pytest.mark.parametrize("is_computed", [False, True])
+def test_a_published_dataset_keeps_attributes_that_interpret_values(
+    tmp_path: Path, is_computed: bool
+) -> None:
+    packing = {"dtype": "int16", "scale_factor": 0.5, "add_offset": 280.0, "_FillValue": -32768}
+    times = xr.date_range("2001-01-01", periods=3)
+    dataset = xr.Dataset({"tas": ("time", [281, np.nan, 283]), "onset": ("time", times)})
+    dataset["time"] = times
+    dataset.to_netcdf(tmp_path / "tas.nc", encoding={"tas": packing})
+    raw = hashfold.open_dataset(tmp_path / "tas.nc", mask_and_scale=False, decode_times=False)
+    url = hashfold.publish_dataset(raw.compute() if is_computed else raw, "packed").url
+    actual = hashfold.open_dataset(url).compute()
+    xr.testing.assert_identical(actual, raw.compute())
+    xr.testing.assert_equal(xr.decode_cf(actual), dataset)
+
+
+@pytest.mark.usefixtures("cluster")
+def test_a_published_dataset_keeps_its_labels_or_is_refused() -> None:
+    coordinates = {
+        "model_time": xr.date_range("2001-01-01", periods=2, use_cftime=True),
+        "early_time": np.array(["1500-01-01", "1600-01-01"], "M8[s]"),
+        "lead": np.array([1, 2], "m8[D]").astype("m8[s]"),
+        "station name": ("x", ["north", "south"]),
+    }
+    dataset = xr.Dataset({"tas": ("x", [1.0, np.nan])}, coordinates)
+    actual = hashfold.open_dataset(hashfold.publish_dataset(dataset, "labels").url)
+    xr.testing.assert_identical(actual, dataset)
+    assert all(actual[name].dtype == dataset[name].dtype for name in dataset.indexes)
+    dataset.coords["region"] = ("x", np.array(["coast", None], object))
+    with pytest.raises(hashfold.InvalidInputError, match="variable 'region'"):
+        hashfold.publish_dataset(dataset, "labels")
+
+
 def test_a_ref_names_a_result_or_stored_files(cluster: hashfold.Client, tmp_path: Path) -> None:
     expected = create_dataset(tmp_path / "tas.nc").tas.max("time")
     ref = hashfold.set_ref("archive", hashfold.store_dataset(tmp_path / "tas.nc"))
