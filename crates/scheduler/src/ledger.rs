@@ -140,7 +140,7 @@ pub struct Ledger {
     block_count: usize,
     /// An earlier owner of the run has had the same block statements.
     has_adopted_blocks: bool,
-    reads: Vec<Hash>,
+    reads: VecDeque<Hash>,
     claims: Vec<(Hash, StatementId)>,
     /// A key did not fit in the budget, so no later one is claimed.
     is_exhausted: bool,
@@ -270,7 +270,7 @@ impl Ledger {
                 Some(cost) if self.budget.is_none() => self.set_cost(index, cost),
                 reported_cost => {
                     self.entries[index] = Entry::Reading { reported_cost };
-                    self.reads.push(key);
+                    self.reads.push_back(key);
                 }
             }
         }
@@ -283,9 +283,9 @@ impl Ledger {
         self.entries[index] = if is_free { Entry::Free } else { Entry::Unclaimed(cost) };
     }
 
-    /// Keys whose records must be passed to [`Self::handle_reads`].
-    pub fn take_reads(&mut self) -> Vec<Hash> {
-        std::mem::take(&mut self.reads)
+    /// The oldest `max_count` keys whose records must be passed to [`Self::handle_reads`].
+    pub fn take_reads(&mut self, max_count: usize) -> Vec<Hash> {
+        self.reads.drain(..max_count.min(self.reads.len())).collect()
     }
 
     pub fn handle_reads(&mut self, records: Vec<(Hash, RecordedCost)>) {

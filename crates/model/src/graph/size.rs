@@ -4,7 +4,8 @@
 //! here mirror the layout of [`crate::GraphTables`].
 
 use super::columns::ColumnSizes;
-use crate::{Edge, Hash, Label, Limits, Operation, ResultMode, Step, StepIndex, wire};
+use super::Template;
+use crate::{Application, Edge, Graph, Hash, Label, Limits, Operation, ResultMode, Step, StepIndex, wire};
 use serde::Deserialize;
 use serde::de::{Deserializer, SeqAccess, Visitor};
 use std::{fmt, marker::PhantomData};
@@ -175,6 +176,33 @@ impl GraphSize {
             edge_count: edges.1,
             output_count: labels.1,
         })
+    }
+}
+
+impl Graph {
+    /// The memory of all tables, as in [`GraphSize::decoded_bytes`].
+    pub fn measure_decoded_bytes(&self) -> u64 {
+        let Template { literals, operations, limits, steps, edges, labels } = &*self.template;
+        let table_sizes = [
+            size_of_val(&self.objects[..]),
+            size_of_val(&literals[..]) + literals.iter().map(|bytes| bytes.len()).sum::<usize>(),
+            size_of_val(&operations[..]),
+            size_of_val(&limits[..]),
+            size_of_val(&steps[..]),
+            size_of_val(&edges[..]),
+            size_of_val(&labels.entries[..]) + labels.names.len(),
+        ];
+        let measure_string = |text: &String| size_of::<String>() + text.len();
+        let measure_strings = |operation: &Operation| match operation {
+            Operation::Apply(Application { args, env, paths, salt, .. }) => {
+                let variables = env.iter().flat_map(|(name, value)| [name, value]);
+                args.iter().chain(variables).chain(paths).map(measure_string).sum::<usize>()
+                    + salt.len()
+            }
+            Operation::Collect(names) => names.iter().map(measure_string).sum(),
+            selection => selection.measure_encoding() as usize,
+        };
+        table_sizes.into_iter().chain(operations.iter().map(measure_strings)).sum::<usize>() as u64
     }
 }
 

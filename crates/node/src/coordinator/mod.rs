@@ -11,6 +11,7 @@ mod nested;
 mod partitions;
 mod persistence;
 mod probes;
+mod record_memory;
 mod recorded_failures;
 mod records;
 mod remote_pins;
@@ -54,6 +55,7 @@ pub(crate) struct CoordinatorParts {
     pub fault_log: FaultLog,
     channels: channels::RunChannels,
     probes: probes::Probes,
+    record_memory: record_memory::RecordMemory,
     owned_partitions: partitions::OwnedPartitions,
     /// Each run that leaves this node no time for steps has a clone.
     dedication: Arc<()>,
@@ -79,6 +81,7 @@ impl Coordinator {
             fault_log: fault_log.clone(),
             channels: Default::default(),
             probes: Default::default(),
+            record_memory: record_memory::RecordMemory::new(services.options.graph_memory_bytes),
             owned_partitions: Default::default(),
             dedication: Arc::default(),
             samples: RunningSamples::default(),

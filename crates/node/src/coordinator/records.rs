@@ -9,7 +9,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 /// Records are written when this many have settled, after `BATCH_DELAY`, or when no more will come.
-const BATCH_SIZE: usize = 8192;
+pub(super) const BATCH_SIZE: usize = 8192;
 const MIN_EARLY_BATCH_SIZE: usize = 16;
 const BATCH_DELAY: Duration = Duration::from_millis(500);
 
@@ -66,6 +66,8 @@ impl RecordQueue {
 
 impl Coordinator {
     async fn write_batch(&self, batch: RecordBatch) -> Vec<(Hash, PaymentStatus)> {
+        let record_count = batch.records.len().max(batch.claims.len());
+        let _memory = self.record_memory.reserve_records(record_count).await;
         let written = self.write_through_group(|| batch.create_step_records()).await;
         self.billing.list_statuses(batch.context.tenant, &batch.claims, written).await
     }
@@ -96,11 +98,12 @@ impl RunDriver {
         // In key order, a replica reads each block of its table once.
         queue.records.sort_by_cached_key(|record| record.key().get_prefix());
         let mut batches = vec![(Vec::new(), Vec::new()); batch_count];
-        queue
-            .records
-            .drain(..)
-            .for_each(|record| batches[select_batch(record.key())].0.push(record));
-        queue.claims.drain(..).for_each(|claim| batches[select_batch(&claim.0)].1.push(claim));
+        for record in std::mem::take(&mut queue.records) {
+            batches[select_batch(record.key())].0.push(record);
+        }
+        for claim in std::mem::take(&mut queue.claims) {
+            batches[select_batch(&claim.0)].1.push(claim);
+        }
         for (records, claims) in batches {
             let batch = RecordBatch { context: self.progress.context().clone(), records, claims };
             let coordinator = self.coordinator.clone();

@@ -2,6 +2,7 @@
 
 use super::Coordinator;
 use super::driver::{Event, RunDriver, RunGoal};
+use super::records::BATCH_SIZE;
 use crate::billing::{Payments, sum_payments};
 use crate::types::JobError;
 use hashfold_control::{Settlement, StatementState, Verification};
@@ -56,16 +57,19 @@ impl RunDriver {
     }
 
     pub(super) fn read_costs(&mut self) {
-        if self.records.pending_read_count == MAX_READ_COUNT {
-            return;
-        }
-        let keys = self.progress.ledger_mut().take_reads();
-        if !keys.is_empty() {
+        let max_record_count = self.coordinator.record_memory.max_record_count;
+        let max_key_count = BATCH_SIZE.max(max_record_count / MAX_READ_COUNT as usize);
+        while self.records.pending_read_count < MAX_READ_COUNT {
+            let keys = self.progress.ledger_mut().take_reads(max_key_count);
+            if keys.is_empty() {
+                return;
+            }
             self.records.pending_read_count += 1;
             let (coordinator, context) = (self.coordinator.clone(), self.progress.context());
             // A replica that lacks a payment would stop the job before its budget is spent.
             let (tenant, is_exact) = (context.tenant, context.budget.is_some());
             self.spawn_event(async move {
+                let _memory = coordinator.record_memory.reserve_records(keys.len()).await;
                 Event::CostsRead(coordinator.billing.read_costs(tenant, keys, is_exact).await)
             });
         }

@@ -14,13 +14,16 @@ use hashfold_model::{DiskId, Graph, GraphDelta, Hash, JobId, Set, StepOrigins, T
 use hashfold_scheduler::{Inheritance, Manifest, RunContext};
 use std::{collections::VecDeque, sync::Arc};
 
-/// The typical memory for one step of a base: its description, hash, topology and value.
-const BYTES_PER_STEP: u64 = 250;
+/// The memory for one step of a base besides its description: its hash, topology and value.
+const BYTES_PER_STEP: u64 = 160;
 const MAX_BASE_COUNT: usize = 16;
 
 pub(super) struct Base {
     job: JobId,
+    tenant: TenantId,
     description: Description,
+    /// The memory of the graph's tables.
+    pub graph_bytes: u64,
     /// See `PreparedJob::verified_trees`.
     verified_trees: Option<Vec<Hash>>,
     manifest: PendingManifest,
@@ -34,6 +37,10 @@ pub(super) struct Base {
 
 /// The least recently used first.
 pub(super) type Bases = VecDeque<Arc<Base>>;
+
+fn estimate_base_bytes(graph: &Graph, graph_bytes: u64) -> u64 {
+    graph_bytes + BYTES_PER_STEP * graph.step_count() as u64
+}
 
 impl Jobs {
     /// Like [`Self::submit_job`], on the coordinator of the base. It fails with `NotFound` if the
@@ -122,22 +129,29 @@ impl Jobs {
         fault_count: u64,
     ) {
         let Command::Finish { end: JobEnd { report, .. }, .. } = finish else { return };
-        let (progress, max_step_count) =
-            (&driver.progress, (self.options.memory_cache_bytes / 2 / BYTES_PER_STEP) as usize);
+        let (progress, limit_bytes) = (&driver.progress, self.options.memory_cache_bytes / 2);
         let (graph, hashes) = (progress.graph().clone(), progress.hashes().clone());
-        if !(self.options.min_base_step_count..=max_step_count).contains(&graph.step_count()) {
+        if graph.step_count() < self.options.min_base_step_count {
             return;
         }
-        let RunContext { job, suspects, .. } = progress.context().clone();
+        let graph_bytes = self.run_in_place(graph.step_count(), || graph.measure_decoded_bytes());
+        if estimate_base_bytes(&graph, graph_bytes) > limit_bytes {
+            return;
+        }
+        let RunContext { job, tenant, suspects, .. } = progress.context().clone();
         let manifest = driver.request_manifest();
         let (description, view_version) =
             (Description { graph, hashes }, driver.get_confirmed_view_version());
         let mut bases = self.bases.lock();
-        bases.retain(|base| base.job != job);
+        bases.retain(|base| {
+            base.job != job && self.control.is_job_released(base.tenant, base.job) != Ok(true)
+        });
         let verified_trees = verified_trees.map(<[Hash]>::to_vec);
         let base = Base {
             job,
+            tenant,
             description,
+            graph_bytes,
             verified_trees,
             manifest,
             report,
@@ -146,9 +160,9 @@ impl Jobs {
             view_version,
         };
         bases.push_back(Arc::new(base));
-        let count_steps = |base: &Arc<Base>| base.description.graph.step_count();
+        let estimate_bytes = |base: &Arc<Base>| estimate_base_bytes(&base.description.graph, base.graph_bytes);
         while bases.len() > MAX_BASE_COUNT
-            || bases.iter().map(count_steps).sum::<usize>() > max_step_count
+            || bases.iter().map(estimate_bytes).sum::<u64>() > limit_bytes
         {
             bases.pop_front();
         }

@@ -9,6 +9,10 @@ use tokio::sync::Semaphore;
 /// Each part of a lookup contacts every node, so a larger cluster has fewer parts.
 const PART_LENGTH_PER_NODE: usize = 1024;
 const CONCURRENT_PART_COUNT: usize = 4;
+/// A record with the longest diagnostic, in a reply and decoded.
+const MAX_RECORD_BYTES: u64 = 32 << 10;
+/// The parts of one batch may take one part in this many of the memory for graphs.
+const GRAPH_MEMORY_DIVISOR: u64 = 4;
 
 /// The results of a batch's parts, each with the index of its key.
 pub(crate) type PendingParts<R> = Vec<BoxFuture<'static, Vec<(u32, R)>>>;
@@ -30,7 +34,11 @@ impl Services {
         indexes: Vec<u32>,
         read: impl FnOnce(Services, Vec<u32>, Vec<Hash>) -> F + Clone + Send + 'static,
     ) -> PendingParts<R> {
-        let part_length = PART_LENGTH_PER_NODE * self.view.borrow().members().len().max(1);
+        let max_record_count =
+            (self.options.graph_memory_bytes / GRAPH_MEMORY_DIVISOR / MAX_RECORD_BYTES) as usize;
+        let part_length = (PART_LENGTH_PER_NODE * self.view.borrow().members().len())
+            .min(max_record_count / CONCURRENT_PART_COUNT)
+            .max(PART_LENGTH_PER_NODE);
         let part_count = indexes.len().div_ceil(part_length);
         let mut parts = vec![Vec::new(); part_count];
         for index in indexes {

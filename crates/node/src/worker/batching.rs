@@ -1,14 +1,16 @@
-//! Decides when finished steps are recorded and reported. No other step waits for that.
+//! Decides when finished steps are recorded and reported.
 //!
 //! A batch costs a message and a sync on most nodes, whatever its size. So it grows for as long as steps
 //! keep finishing, up to `MAX_DELAY`. Toward the end of a run batches shrink, and the last one is written
 //! at once. Workers write at the same instants of their clocks, which lets replicas share syncs, and
 //! owners combine their groups' batches. Clocks that disagree only cost messages.
+//!
+//! Only logs can make a step's record large. While too many are unrecorded, no further step starts.
 
 use super::recording::CompletedStep;
 use super::{State, Worker, WorkerRun};
 use crate::services::WritePacer;
-use hashfold_scheduler::RunId;
+use hashfold_scheduler::{RunId, StepReport};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::time::timeout;
 
@@ -20,14 +22,36 @@ const MAX_BATCH_STEP_COUNT: usize = 8192;
 const NEAR_END_FACTOR: usize = 8;
 const MIN_NEAR_END_STEP_COUNT: usize = 256;
 const CONCURRENT_BATCH_COUNT: usize = 2;
+/// Unrecorded logs may take one part in this many of the memory for graphs. Each has about ten
+/// copies in records, messages and replies.
+const LOG_MEMORY_DIVISOR: u64 = 128;
+
+/// The logs of the steps that have finished, and whose records are not acknowledged.
+pub(super) struct UnrecordedLogs {
+    size_bytes: u64,
+    limit_bytes: u64,
+}
+
+impl UnrecordedLogs {
+    pub fn new(graph_memory_bytes: u64) -> Self {
+        Self { size_bytes: 0, limit_bytes: graph_memory_bytes / LOG_MEMORY_DIVISOR }
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.size_bytes > self.limit_bytes
+    }
+}
 
 impl State {
     pub(super) fn add_to_batch(&mut self, step: CompletedStep) {
+        let (logs, log_bytes) = (&mut self.unrecorded_logs, step.measure_logs());
+        logs.size_bytes += log_bytes;
+        let has_many_logs = log_bytes > 0 && logs.size_bytes > logs.limit_bytes / 2;
         let (pending_count, batch_count) =
             (self.queue.count_pending_steps(step.step_id.run), self.completed.len() + 1);
         let near_end_count = (NEAR_END_FACTOR * pending_count).max(MIN_NEAR_END_STEP_COUNT);
         let is_awaited =
-            pending_count == 0 || batch_count >= near_end_count.min(MAX_BATCH_STEP_COUNT);
+            pending_count == 0 || has_many_logs || batch_count >= near_end_count.min(MAX_BATCH_STEP_COUNT);
         self.wakes_recorder |= is_awaited && !self.is_batch_awaited || batch_count == 1;
         self.is_batch_awaited |= is_awaited;
         self.may_batch_grow = !step.may_stop_run && (self.may_batch_grow || batch_count == 1);
@@ -61,11 +85,24 @@ impl Worker {
             }
             let worker = self.clone();
             self.tasks.spawn(async move {
-                let reports = worker.record_batch(completed, None).await;
+                let reports = worker.record_and_release_logs(completed, None).await;
                 drop(permit);
                 worker.start_reports(reports);
             });
         }
+    }
+
+    async fn record_and_release_logs(
+        &self,
+        steps: Vec<CompletedStep>,
+        provisional_run: Option<&WorkerRun>,
+    ) -> Vec<(RunId, StepReport)> {
+        let log_bytes: u64 = steps.iter().map(CompletedStep::measure_logs).sum();
+        let reports = self.record_batch(steps, provisional_run).await;
+        if log_bytes > 0 {
+            self.update_worker(|state| state.unrecorded_logs.size_bytes -= log_bytes);
+        }
+        reports
     }
 
     async fn wait_for_batch(&self) {
@@ -105,7 +142,7 @@ impl Worker {
         for (run, steps) in batches.into_values() {
             let worker = self.clone();
             self.tasks.spawn(async move {
-                worker.start_reports(worker.record_batch(steps, Some(&run)).await);
+                worker.start_reports(worker.record_and_release_logs(steps, Some(&run)).await);
             });
         }
     }

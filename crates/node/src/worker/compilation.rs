@@ -67,15 +67,15 @@ impl Worker {
     /// `module` must be in the local store.
     async fn prepare_module(&self, tenant: TenantId, module: Handle) -> Result<(), Abort> {
         let has_code = self.engine.is_prepared(&module.hash)
-            || matches!(self.find_code(module).await, Code::Cached);
-        let permit = match has_code {
-            true => None,
-            false => Some(self.compilations.acquire_permit(tenant, module.hash).await),
+            || matches!(self.find_code(tenant, module).await, Code::Cached);
+        let permits = match has_code {
+            true => vec![self.compilations.loads.acquire_permit(tenant).await],
+            false => self.compilations.acquire_permit(tenant, module.hash).await.into(),
         };
         let worker = self.clone();
         let prepare = move || {
             // The compilation continues if the caller is cancelled.
-            let _permit = permit;
+            let _permits = permits;
             worker.engine.prepare(&module, &mut LocalHost(&worker))
         };
         self.tasks.run_blocking(prepare).await
@@ -134,14 +134,23 @@ impl Worker {
         self.tasks.run_blocking(compile).await;
     }
 
-    async fn find_code(&self, module: Handle) -> Code {
+    async fn access_code_cache<T: Send + 'static>(
+        &self,
+        tenant: TenantId,
+        access: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let _permit = self.compilations.loads.acquire_permit(tenant).await;
+        self.tasks.run_blocking(access).await
+    }
+
+    async fn find_code(&self, tenant: TenantId, module: Handle) -> Code {
         let engine = self.engine.clone();
         let search_cache = move || {
             let cache = engine.get_code_cache()?;
             let key = cache.compute_code_key(&module)?;
             Some(if cache.contains_code(&key) { Code::Cached } else { Code::Missing(key) })
         };
-        self.tasks.run_blocking(search_cache).await.unwrap_or(Code::NotExchanged)
+        self.access_code_cache(tenant, search_cache).await.unwrap_or(Code::NotExchanged)
     }
 
     /// The nodes that should compile `module`, in order of preference.
@@ -160,13 +169,13 @@ impl Worker {
         if self.engine.is_prepared(&handle.hash) {
             return;
         }
-        let Code::Missing(code_key) = self.find_code(handle).await else { return };
+        let Code::Missing(code_key) = self.find_code(tenant, handle).await else { return };
         for peer in
             self.select_compilers(&handle).into_iter().take_while(|peer| *peer != self.index)
         {
             let request = Compile { tenant, module: module.clone(), code_key };
             match self.transport.call(peer, request, compute_compile_timeout(&handle)).await {
-                Ok(Ok(code)) if self.import_code(code_key, code, peer).await.is_some() => return,
+                Ok(Ok(code)) if self.import_code(tenant, code_key, code, peer).await.is_some() => return,
                 // Another peer would spend the same time to reject it too.
                 Ok(Err(CompileError::Rejected)) => return,
                 _ => {}
@@ -174,7 +183,7 @@ impl Worker {
         }
     }
 
-    async fn import_code(&self, code_key: Hash, handle: Handle, peer: NodeIndex) -> Option<()> {
+    async fn import_code(&self, tenant: TenantId, code_key: Hash, handle: Handle, peer: NodeIndex) -> Option<()> {
         self.fetch_unmetered(Location { handle, holders: [peer][..].into() }).await?;
         let worker = self.clone();
         let store_code = move || {
@@ -184,7 +193,7 @@ impl Worker {
             unsafe { worker.engine.get_code_cache()?.store_code(&code_key, code.bytes(), peer) };
             Some(())
         };
-        self.tasks.run_blocking(store_code).await
+        self.access_code_cache(tenant, store_code).await
     }
 
     pub(super) fn compute_code_key(&self, module: &Handle) -> Option<Hash> {
@@ -216,7 +225,7 @@ impl Worker {
                 worker.store.insert_cached(object);
                 Some(handle)
             };
-            *code = self.tasks.run_blocking(cache_code).await;
+            *code = self.access_code_cache(tenant, cache_code).await;
         }
         code.ok_or_else(|| match self.find_code_origin(handle) {
             Some(_) => CompileError::Unavailable,

@@ -12,9 +12,13 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 const MAX_MODULES_PER_TENANT: usize = 3;
 /// Bounds the tasks that uploads leave behind. A further module is compiled when a job needs it.
 const MAX_UPLOADED_MODULES_PER_TENANT: usize = 256;
+/// Each load takes a thread with its own heap, and a job may start those of hundreds of modules.
+const MAX_LOADS_PER_TENANT: usize = 4;
 
 #[derive(Default)]
 pub(super) struct CompilationQueue {
+    /// For reads and writes of the engine's code cache.
+    pub loads: Semaphores<TenantId, MAX_LOADS_PER_TENANT>,
     tenants: Semaphores<TenantId, MAX_MODULES_PER_TENANT>,
     /// Keeps the jobs that need one module from taking several of their tenant's permits.
     modules: Semaphores<(TenantId, Hash), 1>,

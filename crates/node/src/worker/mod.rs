@@ -91,6 +91,7 @@ struct State {
     queue: Queue<WorkerData>,
     /// Steps to record and then report.
     completed: Vec<CompletedStep>,
+    unrecorded_logs: batching::UnrecordedLogs,
     /// A run may be waiting for the report of a completed step.
     is_batch_awaited: bool,
     /// No completed step may stop its run.
@@ -199,6 +200,7 @@ impl Worker {
             state: Mutex::new(State {
                 queue: Queue::new(queue_options, options.seed),
                 completed: Vec::new(),
+                unrecorded_logs: batching::UnrecordedLogs::new(options.graph_memory_bytes),
                 is_batch_awaited: false,
                 may_batch_grow: true,
                 wakes_recorder: false,

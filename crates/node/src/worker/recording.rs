@@ -165,6 +165,12 @@ impl CompletedStep {
         self
     }
 
+    /// The size of the logs in the step's records.
+    pub fn measure_logs(&self) -> u64 {
+        let record_count = 1 + self.tail_calls.len().min(MAX_CALLER_DIAGNOSTIC_COUNT + 1);
+        (record_count * self.finished.diagnostic.len()) as u64
+    }
+
     fn create_cost(&self, position: usize) -> Option<Cost> {
         let Some(call) = self.tail_calls.get(position) else {
             return self.costs.last.clone().or_else(|| self.hit_cost.clone());

@@ -4,7 +4,7 @@ use super::Worker;
 use crate::rpc::takeover::RetainedReports;
 use crate::rpc::{CALL_TIMEOUT, ReportSteps};
 use hashfold_model::{Map, StepIndex, wire};
-use hashfold_scheduler::{Binding, Report, RunId, RunOwner, StepReport, StepResult};
+use hashfold_scheduler::{Binding, FinishedStep, Report, RunId, RunOwner, StepReport, StepResult};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -62,7 +62,7 @@ impl Worker {
     }
 
     /// A finished step is either in a successor's replay, or reported to it.
-    async fn report_steps(self, id: RunId, steps: Vec<StepReport>) {
+    async fn report_steps(self, id: RunId, mut steps: Vec<StepReport>) {
         let count = steps.len() as u32;
         let (Some(run), Some(mut status)) = ({
             let mut state = self.state.lock();
@@ -70,6 +70,12 @@ impl Worker {
         }) else {
             return;
         };
+        // The owner keeps no more of them than this, and queues the reports of all its workers.
+        for report in &mut steps {
+            if let StepResult::Finished(FinishedStep { diagnostic, .. }) = &mut report.result {
+                *diagnostic = run.diagnostic_budget.copy_diagnostic(diagnostic);
+            }
+        }
         let ownership = {
             let encoding = run.context.allows_takeover().then(|| wire::encode_presized(&steps));
             let mut log = run.report_log.lock();

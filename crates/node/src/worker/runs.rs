@@ -6,7 +6,7 @@ use super::{State, Worker};
 use crate::coordinator::ThunkCache;
 use crate::rpc::{Assign, CALL_TIMEOUT, FindEndedRuns};
 use crate::services::{AssignedMemory, QUEUED_APPLICATION_BYTES};
-use hashfold_model::DiskId;
+use hashfold_model::{DiagnosticBudget, DiskId};
 use hashfold_replication::TransferMeter;
 use hashfold_scheduler::{
     Epoch, LazyLimits, Payer, Refusal, RunContext, RunId, RunOwner, RunStepId, WorkerStatus,
@@ -30,6 +30,7 @@ pub(crate) struct WorkerRun {
     /// Its owner changes only under the lock of `report_log`.
     pub(super) ownership: watch::Sender<Ownership>,
     pub(super) report_log: Mutex<ReportLog>,
+    pub(super) diagnostic_budget: DiagnosticBudget,
     /// The session's claims were written under this placement of records, or a later one.
     pub(super) placement_log_index: u64,
     /// Differs from that of an earlier session of the same run.
@@ -171,6 +172,7 @@ impl Worker {
                     context: context.clone(),
                     ownership: watch::Sender::new(Ownership::new(owner)),
                     report_log: Mutex::default(),
+                    diagnostic_budget: DiagnosticBudget::default(),
                     placement_log_index,
                     serial: self.create_serial(),
                     cancellation: CancellationToken::new(),

@@ -62,6 +62,7 @@ impl State {
 
     pub(super) fn can_start_step(&self) -> bool {
         match self.count_free_slots() {
+            _ if self.unrecorded_logs.is_full() => false,
             0 => self.find_admitted_share().is_some() || self.find_displaced_class().is_some(),
             count if self.has_limited_class() => {
                 self.queue.iterate_waiting_classes().any(|class| {
@@ -77,6 +78,9 @@ impl State {
     }
 
     pub(super) fn start_step(&mut self) -> Option<Task> {
+        if self.unrecorded_logs.is_full() {
+            return None;
+        }
         self.update_slot_shares();
         let (free_count, executions, shares) =
             (self.count_free_slots(), &self.executions, &self.slot_shares);

@@ -237,7 +237,7 @@ impl Cluster {
         let ledger = self.owners[index].run.ledger_mut();
         ledger.add_spending(spending);
         let read_cost = |key| (key, RecordedCost::Unpaid(Cost::new(Some(price_key(key)), vec![])));
-        let costs = ledger.take_reads().into_iter().map(read_cost).collect();
+        let costs = ledger.take_reads(usize::MAX).into_iter().map(read_cost).collect();
         ledger.handle_reads(costs);
         for (key, statement) in ledger.take_claims() {
             let claims = self.claims.entry(key).or_default();
