@@ -62,6 +62,7 @@ pub fn run_node(arguments: NodeArguments) -> Result<ExitStatus> {
     } else {
         delay_memory_purging();
     }
+    memory::start_purging(configuration.memory.pressure_bytes)?;
     // Executions have their own threads. These move, hash and encrypt their data.
     // With only one, a busy coordinator would keep the API from answering. With one for each slot,
     // they limit a wide step's transfers although cores are idle.

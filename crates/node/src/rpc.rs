@@ -29,6 +29,7 @@ macro_rules! define_rpc {
     };
 }
 
+pub mod awaits;
 pub mod delegation;
 pub mod partitions;
 pub mod takeover;

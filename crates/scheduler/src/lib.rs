@@ -28,9 +28,9 @@ pub use bill::{Bill, ProcedureTotals, WaivedTotals};
 pub use ledger::{BlockStatements, Charge, Ledger, PaymentStatus, RecordedCost, Spending};
 pub use messages::{
     AssignedStep, Assignment, Binding, ExecutionMode, ExportDestination, FinishedStep, KnownValue,
-    LazyLimits, LoadSignal, MissingInput, OutputDurability, Payer, Refusal, RemotePin, Report,
-    Route, RunContext, RunId, RunOwner, StepReport, StepRequest, StepResult, TINY_VALUE_BYTES,
-    ValueId, WorkerStatus,
+    LazyLimits, LoadSignal, MissingInput, OutputDurability, Payer, Refusal, RegisteredAwait,
+    RemotePin, Report, Route, RunContext, RunId, RunOwner, StepReport, StepRequest, StepResult,
+    TINY_VALUE_BYTES, ValueId, WorkerStatus,
 };
 pub use partition::{
     Acknowledgement, Consumers, DemandLevel, Epoch, Export, Import, JobSeal, OwnerEntry,

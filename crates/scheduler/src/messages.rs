@@ -46,6 +46,14 @@ pub struct Payer {
     pub owner: NodeIndex,
 }
 
+/// An evaluation of awaited thunks for which other awaits of its job may wait.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct RegisteredAwait {
+    /// The node that knows those waits.
+    pub registry: NodeIndex,
+    pub key: Hash,
+}
+
 /// The limits of the steps that procedures receive unevaluated, in a graph whose limits vary.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct LazyLimits {
@@ -100,6 +108,8 @@ pub struct RunContext {
     pub block_statements: Option<BlockStatements>,
     /// Set in a nested run.
     pub payer: Option<Payer>,
+    /// The innermost one that encloses the run, for each registry that its ancestors have used in turn.
+    pub registered_awaits: Vec<RegisteredAwait>,
     /// If the run's step was moved to its data, the bytes that it found there.
     pub relocated_bytes: u64,
     /// The timeouts of the enclosing steps. Each level would otherwise repeat them for every retry.
@@ -120,7 +130,12 @@ impl RunContext {
 
     /// Whether the run is a job's own, which a successor of its owner continues.
     pub fn allows_takeover(&self) -> bool {
-        self.is_described() && !self.is_check && !self.is_arbitration
+        self.is_described() && !self.outlives_job()
+    }
+
+    /// Whether the run may continue after its job has ended.
+    pub fn outlives_job(&self) -> bool {
+        self.is_check || self.is_arbitration
     }
 
     /// The context of a job's description.
@@ -149,6 +164,7 @@ impl RunContext {
             budget: None,
             block_statements: None,
             payer: None,
+            registered_awaits: Vec::new(),
             relocated_bytes: 0,
             timeout_count: 0,
             write_condition: None,

@@ -1,12 +1,15 @@
 //! Finds how much memory a node may use, and divides it.
 
 use anyhow::{Result, ensure};
-use std::path::Path;
+use std::{path::Path, time::Duration};
 
 /// For connections, graphs, indexes, and the memory that executions use without a reservation.
 const MIN_RUNTIME_BYTES: u64 = 256 << 20;
 const MAX_CODE_CACHE_BYTES: u64 = 1 << 30;
 const MIN_STEP_BYTES: u64 = 64 << 20;
+const PURGE_CHECK_INTERVAL: Duration = Duration::from_millis(50);
+/// Pages are purged again once the process has grown by one part in this many of `pressure_bytes`.
+const PURGE_GROWTH_DIVISOR: u64 = 16;
 
 #[derive(Debug, PartialEq, Eq)]
 pub struct MemoryBudget {
@@ -38,6 +41,25 @@ impl MemoryBudget {
         let pressure_bytes = total_bytes - total_bytes / 5;
         Ok(Self { cache_bytes, code_cache_bytes, step_bytes, graph_bytes, pressure_bytes })
     }
+}
+
+/// The allocator keeps freed pages for a delay, and some until it is told to purge them. They must not
+/// take a node that is near its limit beyond it.
+pub fn start_purging(pressure_bytes: u64) -> std::io::Result<()> {
+    let purge_periodically = move || {
+        let mut lowest_bytes = 0;
+        while let Some(used_bytes) = measure_anonymous_bytes() {
+            lowest_bytes = used_bytes.min(lowest_bytes);
+            if used_bytes > pressure_bytes / 4 * 3
+                && used_bytes - lowest_bytes > pressure_bytes / PURGE_GROWTH_DIVISOR
+            {
+                crate::allocator::release_freed_memory();
+                lowest_bytes = used_bytes;
+            }
+            std::thread::sleep(PURGE_CHECK_INTERVAL);
+        }
+    };
+    std::thread::Builder::new().name("purging".into()).spawn(purge_periodically).map(drop)
 }
 
 /// The process's resident memory without mapped files, or `None` if the system does not report it.

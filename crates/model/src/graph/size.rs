@@ -3,9 +3,11 @@
 //! An empty string takes 1 byte encoded and 24 decoded, and an operation 2 and about 100. The types
 //! here mirror the layout of [`crate::GraphTables`].
 
-use super::columns::ColumnSizes;
 use super::Template;
-use crate::{Application, Edge, Graph, Hash, Label, Limits, Operation, ResultMode, Step, StepIndex, wire};
+use super::columns::ColumnSizes;
+use crate::{
+    Application, Edge, Graph, Hash, Label, Limits, Operation, ResultMode, Step, StepIndex, wire,
+};
 use serde::Deserialize;
 use serde::de::{Deserializer, SeqAccess, Visitor};
 use std::{fmt, marker::PhantomData};

@@ -2,6 +2,7 @@
 
 use super::lazy_limits::LimitsTable;
 use super::{Coordinator, RunDriver, RunGoal, ThunkLimits};
+use crate::rpc::awaits::UnregisterAwaits;
 use crate::rpc::{CALL_TIMEOUT, ReportSpending, StopSteps};
 use crate::services::{GraphReservation, Hold, QUEUED_APPLICATION_BYTES, STEP_STATE_BYTES};
 use crate::types::Stop;
@@ -12,12 +13,14 @@ use hashfold_model::{
 };
 use hashfold_replication::TransferMeter;
 use hashfold_scheduler::{
-    AbortReason, Charge, Payer, Progress, ROOT_PARTITION, RetryReason, RunContext, Spending,
-    StepError, StepResolution,
+    AbortReason, Charge, Payer, Progress, ROOT_PARTITION, RegisteredAwait, RetryReason, RunContext,
+    Spending, StepError, StepResolution,
 };
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+use tokio::time::timeout;
 
 /// The holders of a smaller object are not worth a lookup before planning.
 const LOCATION_THRESHOLD_BYTES: u64 = 256 << 10;
@@ -33,13 +36,15 @@ const RUN_STATE_BYTES: u64 = 28 << 10;
 const REMOTE_RUN_BYTES: u64 = 10 << 10;
 /// What remains while a finished run keeps its values live.
 const HELD_RUN_BYTES: u64 = 8 << 10;
+/// An evaluation that waits for memory repeats its `UnregisterAwaits`, which may be lost.
+const UNREGISTRATION_INTERVAL: Duration = Duration::from_secs(5);
 
 /// What the nested runs of one job share on this node.
 #[derive(Default)]
 pub(crate) struct ThunkCache {
     /// The awaited thunks that a second execution has confirmed. Checking one again for each path of
     /// awaits that leads to it would take exponential time.
-    pub(super) checked_outcomes: Mutex<Map<Hash, Outcome>>,
+    pub checked_outcomes: Mutex<Map<Hash, Outcome>>,
     /// The tables of [`RunContext::lazy_limits`] that this node has loaded, by hash.
     pub(super) limits_tables: tokio::sync::Mutex<Map<Hash, LimitsTable>>,
 }
@@ -67,6 +72,8 @@ pub(crate) struct Evaluated {
     pub has_partial_cost: bool,
     pub charges: Vec<Charge>,
     pub transferred_bytes: u64,
+    /// What the evaluation has added to [`ThunkCache::checked_outcomes`].
+    pub checked_outcomes: Vec<(Hash, Outcome)>,
     /// Keeps the values live.
     pub hold: Option<Hold>,
 }
@@ -165,7 +172,16 @@ impl Coordinator {
             return Ok((thunks, memory));
         }
         drop(thunks);
-        let memory = self.reserve_graph(account, size_bytes).await;
+        let mut reserving = std::pin::pin!(self.reserve_graph(account, size_bytes));
+        let memory = loop {
+            // A deeper evaluation that holds the memory may be waiting for this one or its ancestors.
+            for RegisteredAwait { registry, key } in &request.context.registered_awaits {
+                self.transport.send(*registry, UnregisterAwaits(*key));
+            }
+            if let Ok(memory) = timeout(UNREGISTRATION_INTERVAL, &mut reserving).await {
+                break memory;
+            }
+        };
         Ok((self.load_thunk_closure(request).await?, memory))
     }
 
@@ -280,13 +296,10 @@ impl Coordinator {
             let chain = [request.parent_key, hashes[*step as usize]];
             self.fault_log.fault_callers(chain.into_iter()).await;
         }
-        let result = collect_outcomes(&mut driver.progress);
-        if is_complete && result.is_ok() {
-            request
-                .cache
-                .checked_outcomes
-                .lock()
-                .extend(driver.progress.iterate_checked_outcomes());
+        let mut result = collect_outcomes(&mut driver.progress);
+        if is_complete && let Ok(Evaluated { checked_outcomes, .. }) = &mut result {
+            checked_outcomes.extend(driver.progress.iterate_checked_outcomes());
+            request.cache.checked_outcomes.lock().extend(checked_outcomes.iter().copied());
         }
         spending.append(driver.progress.take_spending());
         // A thunk with a failed argument may have another one that never finishes.
@@ -395,6 +408,7 @@ fn collect_outcomes(progress: &mut Progress) -> Result<Evaluated, Stop> {
         has_partial_cost: progress.has_partial_cost(),
         charges: Vec::new(),
         transferred_bytes,
+        checked_outcomes: Vec::new(),
         hold: None,
     })
 }

@@ -160,7 +160,8 @@ impl Jobs {
             view_version,
         };
         bases.push_back(Arc::new(base));
-        let estimate_bytes = |base: &Arc<Base>| estimate_base_bytes(&base.description.graph, base.graph_bytes);
+        let estimate_bytes =
+            |base: &Arc<Base>| estimate_base_bytes(&base.description.graph, base.graph_bytes);
         while bases.len() > MAX_BASE_COUNT
             || bases.iter().map(estimate_bytes).sum::<u64>() > limit_bytes
         {

@@ -169,7 +169,9 @@ impl Jobs {
                 // A graph that shares the base's tables adds only its encoding.
                 let table_bytes = match base.shares_template(&graph) {
                     true => base.graph_bytes,
-                    false => 2 * self.run_in_place(graph.step_count(), || graph.measure_decoded_bytes()),
+                    false => {
+                        2 * self.run_in_place(graph.step_count(), || graph.measure_decoded_bytes())
+                    }
                 };
                 let size_bytes = STEP_STATE_BYTES * graph.step_count() as u64 + table_bytes;
                 let memory = self.storage.reserve_request_memory(tenant, size_bytes)?;

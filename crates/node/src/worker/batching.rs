@@ -50,8 +50,9 @@ impl State {
         let (pending_count, batch_count) =
             (self.queue.count_pending_steps(step.step_id.run), self.completed.len() + 1);
         let near_end_count = (NEAR_END_FACTOR * pending_count).max(MIN_NEAR_END_STEP_COUNT);
-        let is_awaited =
-            pending_count == 0 || has_many_logs || batch_count >= near_end_count.min(MAX_BATCH_STEP_COUNT);
+        let is_awaited = pending_count == 0
+            || has_many_logs
+            || batch_count >= near_end_count.min(MAX_BATCH_STEP_COUNT);
         self.wakes_recorder |= is_awaited && !self.is_batch_awaited || batch_count == 1;
         self.is_batch_awaited |= is_awaited;
         self.may_batch_grow = !step.may_stop_run && (self.may_batch_grow || batch_count == 1);

@@ -175,7 +175,9 @@ impl Worker {
         {
             let request = Compile { tenant, module: module.clone(), code_key };
             match self.transport.call(peer, request, compute_compile_timeout(&handle)).await {
-                Ok(Ok(code)) if self.import_code(tenant, code_key, code, peer).await.is_some() => return,
+                Ok(Ok(code)) if self.import_code(tenant, code_key, code, peer).await.is_some() => {
+                    return;
+                }
                 // Another peer would spend the same time to reject it too.
                 Ok(Err(CompileError::Rejected)) => return,
                 _ => {}
@@ -183,7 +185,13 @@ impl Worker {
         }
     }
 
-    async fn import_code(&self, tenant: TenantId, code_key: Hash, handle: Handle, peer: NodeIndex) -> Option<()> {
+    async fn import_code(
+        &self,
+        tenant: TenantId,
+        code_key: Hash,
+        handle: Handle,
+        peer: NodeIndex,
+    ) -> Option<()> {
         self.fetch_unmetered(Location { handle, holders: [peer][..].into() }).await?;
         let worker = self.clone();
         let store_code = move || {

@@ -119,6 +119,7 @@ impl Worker {
                     false => run.context.marker_seed,
                 },
                 payer: run.context.payer.or_else(|| Some(run.create_payer(task.step_id))),
+                registered_awaits: run.context.registered_awaits.clone(),
                 relocated_bytes: destination.map_or(0, |destination| destination.held_bytes),
                 timeout_count: count_timeouts(task),
                 ..run.context
@@ -150,12 +151,7 @@ impl Worker {
                 request.limits.inherited,
                 suspended_bytes,
             )?;
-            let evaluation = run.cancellation.run_until_cancelled(async {
-                let key = (run.context.job, request.context.depth, request.thunks.clone());
-                let _registration = worker.evaluations.register_or_wait(key).await;
-                // Each future around this large one would otherwise have room for a copy of it.
-                Box::pin(worker.coordinator.evaluate_thunks(request)).await
-            });
+            let evaluation = run.cancellation.run_until_cancelled(worker.evaluate_once(request));
             let evaluated = evaluation.await.ok_or(Stop::Unable(RetryReason::Cancelled))??;
             run.nested_bytes.fetch_add(evaluated.transferred_bytes, Ordering::Relaxed);
             Ok(evaluated)

@@ -79,7 +79,12 @@ impl Worker {
         let round_trip = start_time.elapsed();
         let step_count = handover.as_ref().map_or(0, |assign| assign.assignment.steps.len() as u32);
         if let Some(handover) = handover {
-            self.take_assignment(handover);
+            let (run, owner) = (handover.run, handover.owner);
+            let is_new = self.state.lock().queue.find_attachment(run).is_none();
+            // The run may have ended here already, or without an `EndRun` for this node.
+            if self.take_assignment(handover).is_some() && is_new {
+                self.tasks.spawn(self.clone().remove_ended_runs(owner, vec![run]));
+            }
         }
         self.update_worker(|state| {
             state.queue.record_round_trip(round_trip);

@@ -1,5 +1,6 @@
 //! Drives the node's [`Queue`]: whoever changes it performs the effects of that change.
 
+mod await_registry;
 mod batching;
 mod capacity;
 mod chunk_reader;
@@ -169,6 +170,7 @@ pub struct WorkerParts {
     trees: tree_cache::TreeCache,
     reread_budget: Arc<Semaphore>,
     evaluations: single_flight::RunningEvaluations,
+    await_registry: await_registry::AwaitRegistry,
     credits: deliveries::Credits,
     gather_queues: gathering::GatherQueues,
     report_budget: Arc<Semaphore>,
@@ -236,6 +238,7 @@ impl Worker {
             trees: Default::default(),
             reread_budget: rereads::create_reread_budget(options),
             evaluations: Default::default(),
+            await_registry: Default::default(),
             credits: Default::default(),
             gather_queues: Default::default(),
             report_budget: reporting::create_report_budget(options.graph_memory_bytes),
@@ -330,10 +333,12 @@ impl Worker {
         self.register(|worker, _, request: Compile| worker.serve_code(request));
         self.register(|worker, _, request| worker.serve_precompilation(request));
         self.register(|worker, _, request| worker.serve_module_loading(request));
+        self.register_await_handlers();
         self.tasks.spawn(self.clone().poll_periodically());
         self.tasks.spawn(self.clone().record_completed_steps());
         self.tasks.spawn(self.clone().send_releases(releases));
         self.tasks.spawn(self.clone().remove_abandoned_runs());
+        self.tasks.spawn(self.clone().remove_runs_of_ended_jobs());
         self.start_slots()
     }
 

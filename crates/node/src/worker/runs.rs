@@ -6,7 +6,7 @@ use super::{State, Worker};
 use crate::coordinator::ThunkCache;
 use crate::rpc::{Assign, CALL_TIMEOUT, FindEndedRuns};
 use crate::services::{AssignedMemory, QUEUED_APPLICATION_BYTES};
-use hashfold_model::{DiagnosticBudget, DiskId};
+use hashfold_model::{DiagnosticBudget, DiskId, JobId, Set};
 use hashfold_replication::TransferMeter;
 use hashfold_scheduler::{
     Epoch, LazyLimits, Payer, Refusal, RunContext, RunId, RunOwner, RunStepId, WorkerStatus,
@@ -23,6 +23,7 @@ use tokio_util::sync::CancellationToken;
 /// A run's values are live until it ends, so a coordinator that is silent for this long is asked.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(20);
 const SILENCE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+const JOB_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 /// What the steps of one run share on this node.
 pub(crate) struct WorkerRun {
@@ -145,6 +146,9 @@ impl Worker {
 
     pub(super) fn take_assignment(&self, request: Assign) -> Option<WorkerStatus> {
         let Assign { run: id, owner, ref context, mut assignment } = request;
+        if !context.is_described() && !context.outlives_job() && self.has_job_ended(context.job) {
+            return None;
+        }
         self.connect_to_consumers(&assignment.steps, &context.gatherers);
         let (arrivals, byte_count) = self.accept_values(id, &mut assignment.values);
         let (is_provisional, is_handover) =
@@ -215,6 +219,36 @@ impl Worker {
         }
     }
 
+    fn has_job_ended(&self, job: JobId) -> bool {
+        self.control.find_unfinished_job(job).is_none()
+            && self.control.get_job(job).is_ok_and(|entry| entry.is_some_and(|e| e.end.is_some()))
+    }
+
+    /// An `EndRun` misses a worker that its owner does not know yet, and descends a recursion one
+    /// level at a time.
+    pub(super) async fn remove_runs_of_ended_jobs(self) {
+        loop {
+            tokio::time::sleep(JOB_CHECK_INTERVAL).await;
+            let mut jobs: Set<JobId> = (self.state.lock().jobs.iter())
+                .filter(|((_, is_check), job)| !is_check && job.strong_count() > 0)
+                .map(|((job, _), _)| *job)
+                .collect();
+            jobs.retain(|job| self.has_job_ended(*job));
+            if jobs.is_empty() {
+                continue;
+            }
+            let runs: Vec<RunId> = {
+                let queue = &self.state.lock().queue;
+                let has_ended = |run: &Arc<WorkerRun>| {
+                    jobs.contains(&run.context.job) && !run.context.outlives_job()
+                };
+                let runs = queue.list_runs();
+                runs.filter(|id| queue.find_attachment(*id).is_some_and(has_ended)).collect()
+            };
+            runs.into_iter().for_each(|run| self.end_run(run, Epoch::MAX));
+        }
+    }
+
     /// Follows the view, and finds the runs that have lost their owner, or that this node cannot serve.
     pub(super) async fn remove_abandoned_runs(self) {
         let mut views = self.view.clone();
@@ -245,12 +279,13 @@ impl Worker {
             for (owner, runs) in queries {
                 self.tasks.spawn(self.clone().remove_ended_runs(owner, runs));
             }
+            self.remove_ended_awaits();
             tokio::time::timeout(SILENCE_CHECK_INTERVAL, views.changed()).await.ok();
         }
     }
 
     /// An owner that cannot be reached takes its steps back too.
-    async fn remove_ended_runs(self, owner: RunOwner, runs: Vec<RunId>) {
+    pub(super) async fn remove_ended_runs(self, owner: RunOwner, runs: Vec<RunId>) {
         let reply =
             self.transport.call(owner.node, FindEndedRuns(runs.clone()), CALL_TIMEOUT).await;
         reply.unwrap_or(runs).into_iter().for_each(|run| self.orphan_run(run, owner));
