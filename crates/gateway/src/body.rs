@@ -2,13 +2,13 @@
 
 use crate::GatewayState;
 use crate::error::{ApiError, Result};
-use crate::limits::Reservation;
 use axum::body::Body;
 use axum::{extract::Request, http::header::EXPECT};
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use hashfold_client::api::ErrorCode;
 use hashfold_model::TenantId;
+use hashfold_node::Reservation;
 use hashfold_replication::StoreError;
 use http_body::{Body as _, Frame, SizeHint};
 use http_body_util::BodyExt;
@@ -19,8 +19,6 @@ use std::{io, time::Duration};
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
-/// A smaller body is outside the budget, so that uploads cannot starve lookups and small jobs.
-const UNMETERED_BYTES: usize = 64 << 10;
 const MAX_JSON_BYTES: usize = 8 << 20;
 
 /// Discards the rest of a refused request's body for a while. Closing the connection at once
@@ -123,9 +121,7 @@ impl GatewayState {
         let mut bytes = Vec::with_capacity(declared_bytes as usize);
         let mut chunks = pin!(stream_body(body, 0, limit_bytes as u64));
         while let Some(chunk) = chunks.try_next().await? {
-            if bytes.len() + chunk.len() > UNMETERED_BYTES {
-                reservation.add_bytes(chunk.len() as u64, self.node.control().count_tenants())?;
-            }
+            self.grow_buffer(&mut reservation, (bytes.len() + chunk.len()) as u64)?;
             bytes.extend_from_slice(&chunk);
         }
         Ok((bytes.into(), reservation))

@@ -14,6 +14,7 @@ mod health_survey;
 mod isolation;
 mod job_ids;
 mod limits;
+mod memory;
 mod metrics;
 mod routes;
 mod storage_quota;
@@ -23,15 +24,15 @@ pub use limits::GatewayOptions;
 pub use routes::describe_api;
 
 use hashfold_audit::Signer;
-use hashfold_node::Node;
-use limits::{BufferBudget, RateLimiter};
+use hashfold_node::{Node, RequestBudget};
+use limits::RateLimiter;
 use std::sync::Arc;
 
 struct GatewayState {
     node: Node,
     signer: Signer,
     options: GatewayOptions,
-    buffer_budget: BufferBudget,
+    buffer_budget: RequestBudget,
     /// Limits the requests that append to the control log, which every node stores.
     write_limiter: RateLimiter,
     /// Parsing a large graph file uses every core, and a multiple of its size in memory.
@@ -47,7 +48,7 @@ pub fn create_router(node: Node, signer: Signer, options: GatewayOptions) -> axu
     let gateway = Arc::new(GatewayState {
         node,
         signer,
-        buffer_budget: BufferBudget::new(options.buffer_budget_bytes),
+        buffer_budget: RequestBudget::default(),
         write_limiter: RateLimiter::new(options.max_submissions_per_second),
         parser_permits: Arc::new(tokio::sync::Semaphore::new(1)),
         buckets: buckets::BucketService::new(options.bucket_endpoints.clone()),

@@ -2,9 +2,8 @@
 
 use crate::error::{ApiError, Result};
 use hashfold_client::api::ErrorCode;
-use hashfold_model::{Map, SharedLimit, TenantId};
+use hashfold_model::{Map, TenantId};
 use parking_lot::Mutex;
-use std::collections::hash_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::Instant;
@@ -19,8 +18,8 @@ pub struct GatewayOptions {
     /// A batch of objects or hashes, and thereby the encoding of one tree.
     pub max_batch_bytes: usize,
     pub max_blob_bytes: u64,
-    /// The total of the request bodies that this node holds in memory.
-    pub buffer_budget_bytes: usize,
+    /// The total of the request and response bodies that this node holds in memory.
+    pub buffer_budget_bytes: u64,
     /// The jobs, evaluations and tokens that one tenant may create through this node.
     pub max_submissions_per_second: u32,
     /// The S3 servers that this node may contact for a tenant.
@@ -39,58 +38,6 @@ impl Default for GatewayOptions {
             max_submissions_per_second: 5000,
             bucket_endpoints: Vec::new(),
             backup: None,
-        }
-    }
-}
-
-/// The memory for request bodies, of which each tenant has a share.
-#[derive(Clone)]
-pub struct BufferBudget {
-    capacity_bytes: u64,
-    used_bytes: Arc<Mutex<Map<TenantId, u64>>>,
-}
-
-/// Returns its bytes to the budget when it is dropped.
-pub struct Reservation {
-    budget: BufferBudget,
-    tenant: TenantId,
-    reserved_bytes: u64,
-}
-
-impl BufferBudget {
-    pub fn new(capacity_bytes: usize) -> Self {
-        Self { capacity_bytes: capacity_bytes as u64, used_bytes: Arc::default() }
-    }
-
-    pub fn create_reservation(&self, tenant: TenantId) -> Reservation {
-        Reservation { budget: self.clone(), tenant, reserved_bytes: 0 }
-    }
-}
-
-impl Reservation {
-    /// Refuses instead of waiting, since partly received bodies could wait for each other forever.
-    pub fn add_bytes(&mut self, byte_count: u64, tenant_count: u64) -> Result<()> {
-        let limit = SharedLimit { capacity: self.budget.capacity_bytes, tenant_count };
-        let mut used_bytes = self.budget.used_bytes.lock();
-        if !limit.admits(&used_bytes, self.tenant, byte_count) {
-            let message = "the node's memory for the tenant's request bodies is in use";
-            return Err(ApiError::new(ErrorCode::Overloaded, message));
-        }
-        *used_bytes.entry(self.tenant).or_default() += byte_count;
-        self.reserved_bytes += byte_count;
-        Ok(())
-    }
-}
-
-impl Drop for Reservation {
-    fn drop(&mut self) {
-        if self.reserved_bytes > 0
-            && let Entry::Occupied(mut entry) = self.budget.used_bytes.lock().entry(self.tenant)
-        {
-            *entry.get_mut() -= self.reserved_bytes;
-            if *entry.get() == 0 {
-                entry.remove();
-            }
         }
     }
 }
@@ -137,18 +84,5 @@ mod tests {
         assert_eq!(count_admitted(1), 3);
         tokio::time::advance(Duration::from_secs(60)).await;
         assert_eq!(count_admitted(1), 10);
-    }
-
-    #[test]
-    fn a_tenant_cannot_take_the_share_of_another_and_a_dropped_reservation_returns_its_bytes() {
-        let budget = BufferBudget::new(800);
-        let [mut first, mut second, mut other] =
-            [1, 1, 2].map(|id| budget.create_reservation(TenantId(id)));
-        assert!(first.add_bytes(700, 2).is_ok());
-        assert!(second.add_bytes(1, 2).is_err());
-        assert!(other.add_bytes(100, 2).is_ok());
-        assert!(other.add_bytes(1, 2).is_err());
-        drop(first);
-        assert!(second.add_bytes(700, 2).is_ok());
     }
 }

@@ -328,6 +328,7 @@ async fn serve(configuration: &Configuration) -> Result<()> {
     let options = hashfold_gateway::GatewayOptions {
         bucket_endpoints,
         backup: Some(backup),
+        buffer_budget_bytes: configuration.memory.buffer_bytes,
         ..Default::default()
     };
     let router = hashfold_gateway::create_router(node.clone(), signer, options);

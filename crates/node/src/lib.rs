@@ -34,7 +34,9 @@ pub use maintenance::{HealthReport, HealthSurvey, Maintenance};
 pub use options::{NodeOptions, WallClock};
 pub use processor::{CpuTimes, Processor, SimulatedProcessor, ThreadClock};
 pub use retention::{DeletionStatus, RefUpdate, Retention, Uploader};
-pub use services::{Services, StartError};
+pub use services::{
+    MEMORY_WAIT_TIMEOUT, ReadMemory, RequestBudget, Reservation, Services, StartError,
+};
 pub use storage::{AbsenceProof, ObjectStatus, Storage};
 pub use types::{
     Answer, AnswerStatus, Estimate, FailureKind, FailureKinds, GraphChanges, JobError, JobOptions,

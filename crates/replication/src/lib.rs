@@ -257,6 +257,11 @@ impl Replication {
         self.begin_foreground_work().store_objects(grant, objects).await
     }
 
+    /// The memory of one [`Self::store_stream`], besides the chunks that all streams share.
+    pub fn estimate_stream_bytes(&self, tenant: TenantId, size_bytes: Option<u64>) -> u64 {
+        self.state.estimate_stream_bytes(tenant, size_bytes)
+    }
+
     /// Stores a blob of any size with bounded memory.
     pub async fn store_stream(
         &self,

@@ -33,6 +33,9 @@ impl GatewayState {
             let message = format!("{url} has {size} bytes, and the limit is {limit}");
             return Err(ApiError::new(ErrorCode::TooLarge, message));
         }
+        let total_bytes = objects.iter().map(|object| object.size).fold(0, u64::saturating_add);
+        let buffer_bytes = total_bytes.min(CONCURRENT_RANGE_COUNT as u64 * RANGE_BYTES);
+        let _reservation = self.wait_for_buffer(uploader.tenant, buffer_bytes).await;
         let mut handles = Vec::new();
         while let Some(first) = objects.first() {
             let mut byte_count = 0;

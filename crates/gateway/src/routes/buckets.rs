@@ -94,8 +94,7 @@ async fn read_bucket_range(
     if length == 0 {
         return Ok(Bytes::new());
     }
-    let mut reservation = gateway.buffer_budget.create_reservation(caller.tenant);
-    reservation.add_bytes(length, gateway.node.control().count_tenants())?;
+    let _reservation = gateway.reserve_buffer(caller.tenant, length).await?;
     bucket.read_object(&object, Some(offset..offset + length)).await
 }
 

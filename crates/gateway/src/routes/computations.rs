@@ -14,6 +14,9 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
+/// An answer, and its record in JSON.
+const LOOKUP_BYTES_PER_HASH: u64 = 512;
+
 pub fn create_routes() -> OpenApiRouter<Gateway> {
     OpenApiRouter::new()
         .routes(routes!(lookup_results))
@@ -42,6 +45,8 @@ async fn lookup_results(
         let message = format!("{} hashes exceed the limit {MAX_HASH_COUNT}", hashes.len());
         return Err(ApiError::new(ErrorCode::TooLarge, message));
     }
+    let size_bytes = LOOKUP_BYTES_PER_HASH * hashes.len() as u64;
+    gateway.node.reserve_read_memory(Hash::default(), size_bytes).await;
     let answers = gateway.node.jobs.lookup_readable_results(caller.tenant, &hashes).await;
     let answers = answers.map_err(|error| ApiError::from_job_error(error, "the lookup"))?;
     if formats.is_response_binary {

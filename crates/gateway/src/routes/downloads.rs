@@ -3,6 +3,7 @@
 use crate::authentication::Caller;
 use crate::error::{ApiError, Result};
 use crate::extract::{Path, Query, create_binary_response};
+use crate::memory::attach_memory;
 use crate::{Gateway, GatewayState};
 use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
 use axum::response::{IntoResponse, Response};
@@ -170,6 +171,9 @@ async fn stream_blob(
         )));
     }
     let end = size.min(start.saturating_add(range.length.unwrap_or(size)));
+    // The connection has one more chunk.
+    let buffer_bytes = (end - start).min((CONCURRENT_CHUNK_COUNT as u64 + 1) * CHUNK_BYTES);
+    let reservation = gateway.reserve_buffer(tenant, buffer_bytes).await?;
     let indexes = if start < end { start / CHUNK_BYTES..end.div_ceil(CHUNK_BYTES) } else { 0..0 };
     let mut ranges = indexes.map(move |index| {
         let offset = start.max(index * CHUNK_BYTES);
@@ -199,7 +203,7 @@ async fn stream_blob(
         (X_CONTENT_TYPE_OPTIONS, "nosniff".into()),
         (CONTENT_LENGTH, (end - start).to_string()),
     ];
-    Ok((headers, Body::from_stream(chunks)).into_response())
+    Ok(attach_memory((headers, Body::from_stream(chunks)).into_response(), reservation))
 }
 
 /// Get a prefix of a list of objects, with holders in place of large blobs
@@ -223,6 +227,9 @@ async fn download_objects(
         has_room
     });
     let small_objects: Vec<_> = small_objects.cloned().collect();
+    let blobs = small_objects.iter().filter(|location| location.handle.kind == Kind::Blob);
+    let buffer_bytes = blobs.map(|location| location.handle.size).sum();
+    let reservation = gateway.reserve_buffer(caller.tenant, buffer_bytes).await?;
     let objects = gateway.load_objects(caller.tenant, &small_objects, RESPONSE_BYTES).await?;
     let view = gateway.node.control().subscribe_view().borrow().clone();
     let mut remaining_objects = objects.iter();
@@ -242,5 +249,5 @@ async fn download_objects(
     let payload_bytes = objects.iter().map(|object| object.bytes().len()).sum();
     let mut frame = binary::start_frame(&entries.collect::<Vec<_>>(), payload_bytes);
     objects.iter().for_each(|object| frame.extend_from_slice(object.bytes()));
-    Ok(create_binary_response(frame.into()))
+    Ok(attach_memory(create_binary_response(frame.into()), reservation))
 }

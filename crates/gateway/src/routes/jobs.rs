@@ -5,7 +5,6 @@ use super::computations::mark_single_node_check;
 use crate::authentication::Caller;
 use crate::error::{ApiError, Result};
 use crate::extract::{Formats, Path, Query, create_binary_response};
-use crate::limits::Reservation;
 use crate::{Gateway, GatewayState};
 use axum::response::{IntoResponse, Response};
 use axum::{Json, body::Body, extract::State, http::StatusCode};
@@ -17,7 +16,7 @@ use hashfold_client::api::{
 use hashfold_client::graph_file::{GraphFile, GraphFileError, Retention};
 use hashfold_control::JobTotals;
 use hashfold_model::{Hash, JobId, Priority, Set, TenantId};
-use hashfold_node::{self as node, GraphChanges, JobError, JobOptions};
+use hashfold_node::{self as node, GraphChanges, JobError, JobOptions, Reservation};
 use serde::Deserialize;
 use std::time::Duration;
 use tokio::time::timeout;
@@ -380,6 +379,8 @@ async fn submit_job(
         }
     };
     drop((submission, description));
+    // Status 429 would say that no job exists.
+    gateway.node.disable_memory_timeout();
     let report = gateway.node.jobs.wait_for_submitted_job(caller.tenant, stored_id);
     let report = gateway.poll_job(caller.tenant, (job, stored_id), milestone, timeout_ms, report);
     let response = create_report_response(formats, &report.await.map_err(convert_error(job))?);

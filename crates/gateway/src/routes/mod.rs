@@ -25,6 +25,7 @@ use crate::Gateway;
 use crate::authentication::{authenticate_request, require_readiness};
 use crate::error::{ApiError, Result};
 use crate::isolation::end_isolated_request;
+use crate::memory::count_read_memory;
 use axum::http::{Method, Uri};
 use axum::{Json, Router, extract::State, middleware};
 use hashfold_client::api::{ErrorBody, ErrorCode};
@@ -82,11 +83,13 @@ fn create_result_routes() -> OpenApiRouter<Gateway> {
 pub(crate) fn create_router(gateway: Gateway) -> Router {
     let authentication = middleware::from_fn_with_state(gateway.clone(), authenticate_request);
     let isolation = middleware::from_fn_with_state(gateway.clone(), end_isolated_request);
+    let read_memory = middleware::from_fn_with_state(gateway.clone(), count_read_memory);
     let backup =
         middleware::from_fn_with_state(gateway.clone(), backups::wait_for_synchronous_backup);
     let authenticated_routes = Router::from(create_result_routes())
         .route_layer(backup)
         .merge(Router::from(create_storage_and_operator_routes()))
+        .route_layer(read_memory)
         .route_layer(isolation)
         .route_layer(authentication);
     Router::from(create_public_routes())

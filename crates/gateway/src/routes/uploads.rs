@@ -61,6 +61,8 @@ async fn put_blob(
     let position = position.unwrap_or_else(|| {
         ClusterView::find_owned_position(gateway.node.transport().get_local_index(), rand::random())
     });
+    let buffer_bytes = gateway.node.replication().estimate_stream_bytes(tenant, size);
+    let _reservation = gateway.reserve_buffer(tenant, buffer_bytes).await?;
     let chunks =
         stream_body(body, size.unwrap_or(0), size.unwrap_or(gateway.options.max_blob_bytes));
     let (uploader, expected) =

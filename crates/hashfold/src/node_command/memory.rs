@@ -19,6 +19,8 @@ pub struct MemoryBudget {
     pub step_bytes: u64,
     /// The limit for one graph. It includes `step_bytes`, which an idle node does not use.
     pub graph_bytes: u64,
+    /// For the bodies of requests and responses.
+    pub buffer_bytes: u64,
     /// The use from which awaits may be aborted. An abort needs the rest until it has propagated.
     pub pressure_bytes: u64,
 }
@@ -37,9 +39,17 @@ impl MemoryBudget {
             "memory is {total_bytes} bytes and memory_cache is {cache_bytes}, which leaves \
              {step_bytes} for steps, expected at least {MIN_STEP_BYTES}"
         );
-        let graph_bytes = step_bytes + (reserved_bytes - code_cache_bytes) / 2;
+        let buffer_bytes = (reserved_bytes - code_cache_bytes) / 2;
+        let graph_bytes = step_bytes + buffer_bytes;
         let pressure_bytes = total_bytes - total_bytes / 5;
-        Ok(Self { cache_bytes, code_cache_bytes, step_bytes, graph_bytes, pressure_bytes })
+        Ok(Self {
+            cache_bytes,
+            code_cache_bytes,
+            step_bytes,
+            graph_bytes,
+            buffer_bytes,
+            pressure_bytes,
+        })
     }
 }
 

@@ -8,7 +8,9 @@ mod graph_memory;
 mod holds;
 mod logged_state;
 mod parts;
+mod read_memory;
 mod records;
+mod request_budget;
 mod speed;
 mod starvation;
 mod submission_queue;
@@ -21,6 +23,8 @@ pub(crate) use graph_memory::{
 };
 pub(crate) use holds::{Hold, Release, RemotePins};
 pub(crate) use parts::PendingParts;
+pub use read_memory::{MEMORY_WAIT_TIMEOUT, ReadMemory};
+pub use request_budget::{RequestBudget, Reservation};
 pub(crate) use submission_queue::{JobDemand, JobMemory};
 pub(crate) use write_pacing::WritePacer;
 
@@ -70,6 +74,7 @@ pub struct ServiceParts {
     graph_memory: graph_memory::GraphMemory,
     submission_queue: submission_queue::SubmissionQueue,
     await_memory: await_memory::AwaitMemory,
+    read_budget: RequestBudget,
     next_serial: AtomicU64,
 }
 
@@ -141,6 +146,7 @@ impl Services {
             graph_memory: Default::default(),
             submission_queue: Default::default(),
             await_memory: Default::default(),
+            read_budget: RequestBudget::default(),
             next_serial: AtomicU64::new(options.seed),
             options,
             tasks,

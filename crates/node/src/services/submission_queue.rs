@@ -1,16 +1,14 @@
 //! Delays the submissions of large jobs while this node's graphs, partitions and queued steps take too
 //! much memory (journal/overload.md). A waiting submission is no job yet, so refusing it drops nothing (P4).
 
-use super::Services;
 use super::graph_memory::{AssignedMemory, GraphReservation};
+use super::{MEMORY_WAIT_TIMEOUT, Services};
 use crate::types::{JobError, RETRY_AFTER};
 use hashfold_model::{Map, Priority, SharedLimit, TenantId, TenantWeights};
 use parking_lot::Mutex;
-use std::{cmp::Reverse, time::Duration};
+use std::cmp::Reverse;
 use tokio::time::{Instant, timeout_at};
 
-/// Shorter than the timeout of a typical HTTP client or proxy.
-const WAIT_TIMEOUT: Duration = Duration::from_secs(10);
 /// The descriptions of waiting submissions may take one part in this many of the memory for graphs.
 const WAITING_MEMORY_DIVISOR: u64 = 16;
 
@@ -74,7 +72,7 @@ impl Drop for WaiterGuard<'_> {
 }
 
 impl Services {
-    /// Fails with `Overloaded` if the job's turn has not come within `WAIT_TIMEOUT`.
+    /// Fails with `Overloaded` if the job's turn has not come within `MEMORY_WAIT_TIMEOUT`.
     pub(crate) async fn wait_for_job_memory(
         &self,
         demand: JobDemand,
@@ -85,7 +83,7 @@ impl Services {
             return Ok(memory);
         }
         let overload = || JobError::Overloaded { retry_after: RETRY_AFTER };
-        let (serial, deadline) = (self.create_serial(), Instant::now() + WAIT_TIMEOUT);
+        let (serial, deadline) = (self.create_serial(), Instant::now() + MEMORY_WAIT_TIMEOUT);
         let capacity = self.options.graph_memory_bytes / WAITING_MEMORY_DIVISOR;
         let limit = SharedLimit { capacity, tenant_count: self.control.count_tenants() };
         if !queue.insert_waiter(serial, demand, limit) {

@@ -20,6 +20,10 @@ const MIN_DELEGATED_BYTES: u64 = 512 << 10;
 const MIN_DELEGATE_TIMEOUT: Duration = Duration::from_secs(1);
 const DELEGATE_BYTES_PER_US: u64 = 8;
 const ENCODED_BYTES_PER_STEP: usize = 32;
+/// The memory of a request for a graph, for each encoded byte and each step: the decoded tables, the
+/// hashes, and a copy of a step's ancestry.
+const GRAPH_EXPANSION_FACTOR: u64 = 6;
+const READ_BYTES_PER_STEP: u64 = 384;
 
 /// A decoded description with its steps' computation hashes.
 #[derive(Clone)]
@@ -243,6 +247,11 @@ impl Storage {
 
     pub(crate) async fn load_job_encoding(&self, entry: &JobEntry) -> Result<Bytes, JobError> {
         let attachment = &entry.spec.description;
+        if let Attachment::Stored(Handle { hash, size, .. }) = *attachment {
+            let step_count = entry.spec.decode_options().queued_step_count.unwrap_or_default();
+            let size_bytes = GRAPH_EXPANSION_FACTOR * size + READ_BYTES_PER_STEP * step_count;
+            self.reserve_read_memory(hash, size_bytes).await;
+        }
         let mut result = self.load_attachment(attachment).await;
         if let (Err(_), Attachment::Stored(handle)) = (&result, attachment) {
             let (tenant, hashes) = (entry.spec.tenant, [handle.hash]);

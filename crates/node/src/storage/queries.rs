@@ -3,7 +3,10 @@
 use super::Storage;
 use crate::types::{JobError, StoredReport};
 use hashfold_control::{Attachment, JobEntry, Lookup};
-use hashfold_model::{Hash, JobId, Origin, StepRecord, TenantId};
+use hashfold_model::{Handle, Hash, JobId, Origin, StepRecord, TenantId};
+
+/// The memory of a request for a report, for each encoded byte: the answers, their checks, and JSON.
+const REPORT_EXPANSION_FACTOR: u64 = 12;
 
 impl Storage {
     /// Another tenant's job is not found.
@@ -40,6 +43,9 @@ impl Storage {
         entry: &JobEntry,
     ) -> Result<StoredReport, JobError> {
         let Some(end) = &entry.end else { return Ok(StoredReport::default()) };
+        if let Attachment::Stored(Handle { hash, size, .. }) = end.report {
+            self.reserve_read_memory(hash, REPORT_EXPANSION_FACTOR * size).await;
+        }
         let mut result = self.load_attachment(&end.report).await;
         if let (Err(_), Attachment::Stored(handle)) = (&result, &end.report)
             && self.find_output_packs(entry).is_some()

@@ -21,6 +21,10 @@ use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 const CHUNKS_IN_FLIGHT: usize = 16;
+/// Each upload may have one chunk in flight, and all uploads of a node this many more.
+const SHARED_CHUNK_COUNT: usize = 64;
+/// That chunk, the next one, and the connection's buffer.
+const MIN_STREAM_BYTES: u64 = 3 * CHUNK_BYTES;
 /// Of a blob of unknown size, at most this much is buffered to choose its layout.
 const MAX_LOOKAHEAD_BYTES: u64 = CHUNKS_IN_FLIGHT as u64 * CHUNK_BYTES;
 /// A holder discards an upload that received no chunk for this long.
@@ -38,12 +42,19 @@ pub struct IncomingUploads {
     uploads: Mutex<Map<UploadId, Arc<IncomingUpload>>>,
     started_count: AtomicU64,
     pub write_permits: Semaphore,
+    chunk_permits: Semaphore,
 }
 
 impl Default for IncomingUploads {
     fn default() -> Self {
         let write_permits = Semaphore::new(CONCURRENT_WRITE_COUNT);
-        Self { uploads: Mutex::default(), started_count: AtomicU64::new(0), write_permits }
+        let (uploads, started_count) = Default::default();
+        Self {
+            uploads,
+            started_count,
+            write_permits,
+            chunk_permits: Semaphore::new(SHARED_CHUNK_COUNT),
+        }
     }
 }
 
@@ -135,6 +146,13 @@ pub fn check_hash(expected: Option<Hash>, handle: Handle) -> Result<Handle, Stor
 }
 
 impl State {
+    /// A striped upload collects a whole row, or its lookahead.
+    pub fn estimate_stream_bytes(&self, tenant: TenantId, size_bytes: Option<u64>) -> u64 {
+        let size_bytes = size_bytes.unwrap_or(u64::MAX);
+        let code = self.select_stripe_code(size_bytes, &Grant::for_upload(tenant, 0));
+        size_bytes.min(if code.is_some() { MAX_LOOKAHEAD_BYTES } else { MIN_STREAM_BYTES })
+    }
+
     pub async fn store_stream(
         self: &Arc<Self>,
         grant: &Grant,
@@ -177,7 +195,7 @@ impl State {
 
         let mut next_chunk = Some(first_chunk);
         let mut writes = FuturesUnordered::new();
-        let mut chunk_count = 0;
+        let (mut chunk_count, mut permits) = (0, Vec::new());
         while let Some(bytes) = next_chunk {
             let successors = successors.clone();
             let (tenant, index) = (grant.tenant, chunk_count);
@@ -198,7 +216,11 @@ impl State {
             });
             chunk_count += 1;
             next_chunk = loop {
-                let has_capacity = writes.len() < CHUNKS_IN_FLIGHT;
+                permits.truncate(writes.len());
+                if (permits.len() + 1..CHUNKS_IN_FLIGHT).contains(&writes.len()) {
+                    permits.extend(self.incoming_uploads.chunk_permits.try_acquire());
+                }
+                let has_capacity = writes.len() <= permits.len();
                 tokio::select! {
                     biased;
                     Some(result) = writes.next() => result?,
@@ -207,6 +229,7 @@ impl State {
             };
         }
         writes.try_collect::<()>().await?;
+        drop(permits);
 
         let request = FinishUpload { upload, successors, chunk_count, expected_hash, position };
         let replies = self.call(head, request, chunk_count * CHUNK_BYTES).await.unwrap_or_default();

@@ -1,0 +1,107 @@
+//! Counts the descriptions and reports that clients' requests load, and what they derive from them.
+//!
+//! The functions that load them reserve the memory for the task's request, so no route can omit it.
+//! They never fail for lack of it, since a caller could take that error for a lost object.
+
+use super::Services;
+use super::request_budget::Reservation;
+use crate::types::{JobError, RETRY_AFTER};
+use hashfold_model::{Hash, SharedLimit, TenantId};
+use parking_lot::Mutex;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::{cmp::Reverse, pin::pin, time::Duration};
+use tokio::sync::Notify;
+
+/// Shorter than the timeout of a typical HTTP client or proxy.
+pub const MEMORY_WAIT_TIMEOUT: Duration = Duration::from_secs(10);
+/// Reads may take one part in this many of the memory that graphs and awaits leave.
+const FREE_MEMORY_DIVISOR: u64 = 4;
+/// A smaller load never waits.
+const MIN_COUNTED_BYTES: u64 = 1 << 20;
+/// A request that searches many jobs has no more of their attachments at once.
+const MAX_COUNTED_LOAD_COUNT: usize = 4;
+
+struct Request {
+    /// With the largest loads and their hashes, largest first.
+    memory: Mutex<(Reservation, Vec<(Hash, u64)>)>,
+    has_timeout: AtomicBool,
+    timed_out: Notify,
+}
+
+tokio::task_local! {
+    static REQUEST: Arc<Request>;
+}
+
+/// The memory that a request has reserved.
+pub struct ReadMemory {
+    _request: Arc<Request>,
+}
+
+impl Services {
+    /// Runs `request` with its memory counted. It is dropped with `Overloaded` if one of its loads has
+    /// waited for [`MEMORY_WAIT_TIMEOUT`]. `measure_response` is the memory that its output keeps.
+    pub async fn run_request<T>(
+        &self,
+        tenant: TenantId,
+        request: impl Future<Output = T>,
+        measure_response: impl FnOnce(&T) -> u64,
+    ) -> Result<(T, Option<ReadMemory>), JobError> {
+        let state = Arc::new(Request {
+            memory: Mutex::new((self.read_budget.create_reservation(tenant), Vec::new())),
+            has_timeout: AtomicBool::new(true),
+            timed_out: Notify::new(),
+        });
+        let response = tokio::select! {
+            biased;
+            response = REQUEST.scope(state.clone(), request) => response,
+            () = state.timed_out.notified() => {
+                return Err(JobError::Overloaded { retry_after: RETRY_AFTER });
+            }
+        };
+        let (reservation, loads) = &mut *state.memory.lock();
+        let memory = (!loads.is_empty()).then(|| {
+            reservation.shrink(measure_response(&response), self.compute_read_limit());
+            ReadMemory { _request: state.clone() }
+        });
+        Ok((response, memory))
+    }
+
+    /// Makes the task's request wait for memory for as long as it takes.
+    pub fn disable_memory_timeout(&self) {
+        _ = REQUEST.try_with(|request| request.has_timeout.store(false, Ordering::Relaxed));
+    }
+
+    /// Waits until the task's request, if it has one, may use `size_bytes` for the data that `hash` names.
+    pub async fn reserve_read_memory(&self, hash: Hash, size_bytes: u64) {
+        let request = REQUEST.try_with(Arc::clone).ok();
+        let Some(request) = request.filter(|_| size_bytes >= MIN_COUNTED_BYTES) else { return };
+        {
+            let (_, loads) = &mut *request.memory.lock();
+            if !loads.contains(&(hash, size_bytes)) {
+                loads.push((hash, size_bytes));
+                loads.sort_by_key(|(_, size_bytes)| Reverse(*size_bytes));
+                loads.truncate(MAX_COUNTED_LOAD_COUNT);
+            }
+        }
+        let mut waiting = pin!(self.read_budget.wait_for_memory(|| {
+            let (limit, (reservation, loads)) =
+                (self.compute_read_limit(), &mut *request.memory.lock());
+            let total_bytes = loads.iter().map(|(_, size_bytes)| size_bytes).sum();
+            reservation.try_grow(total_bytes, limit).then_some(())
+        }));
+        if tokio::time::timeout(MEMORY_WAIT_TIMEOUT, &mut waiting).await.is_err() {
+            if request.has_timeout.load(Ordering::Relaxed) {
+                request.timed_out.notify_one();
+            }
+            waiting.await;
+        }
+    }
+
+    fn compute_read_limit(&self) -> SharedLimit {
+        let reserved_bytes = self.get_graph_bytes() + self.get_await_bytes();
+        let free_bytes = self.options.graph_memory_bytes.saturating_sub(reserved_bytes);
+        let tenant_count = self.control.count_tenants();
+        SharedLimit { capacity: free_bytes / FREE_MEMORY_DIVISOR, tenant_count }
+    }
+}
