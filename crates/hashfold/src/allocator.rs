@@ -44,6 +44,19 @@ pub fn allow_arenas() {
     unsafe { libmimalloc_sys::mi_option_disable(libmimalloc_sys::mi_option_disallow_arena_alloc) }
 }
 
+/// By default mimalloc purges only whole huge pages, so a fragmented heap never shrinks. It must
+/// precede the start of a second thread.
+pub fn allow_small_purges() {
+    const MIN_PURGE_KIB: std::ffi::c_long = 64;
+    // SAFETY: the process has one thread.
+    unsafe {
+        libmimalloc_sys::mi_option_set(
+            libmimalloc_sys::mi_option_arena_purge_min_size,
+            MIN_PURGE_KIB,
+        )
+    }
+}
+
 /// Returns mimalloc's free memory to the kernel at once.
 pub fn release_freed_memory() {
     // SAFETY: the call has no preconditions.

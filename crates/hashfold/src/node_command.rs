@@ -56,6 +56,7 @@ pub fn run_node(arguments: NodeArguments) -> Result<ExitStatus> {
         tracing::warn!(%error, "cannot reserve the resident heap");
     }
     crate::allocator::allow_arenas();
+    crate::allocator::allow_small_purges();
     if is_small {
         #[cfg(target_os = "linux")]
         disable_huge_pages();

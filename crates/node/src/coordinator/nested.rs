@@ -53,6 +53,8 @@ pub(crate) struct NestedRequest {
     pub context: RunContext,
     pub cache: Arc<ThunkCache>,
     pub thunks: Vec<Hash>,
+    /// They are the demands of a tail call. If one fails, the others may get no outcome.
+    pub are_arguments: bool,
     /// The resolved key of the reduction that waits.
     pub parent_key: Hash,
     /// The objects that the waiting step knows.
@@ -242,6 +244,7 @@ impl Coordinator {
         let (graph, hashes) = (Arc::new(graph), Arc::new(hashes));
         let mut progress =
             self.create_progress(graph.clone(), hashes.clone(), outputs, request.context.clone());
+        progress.set_argument_outputs(request.are_arguments);
         if let Some(node) = request.preferred_worker {
             progress.prefer_worker(progress.outputs()[0], node);
         }
@@ -382,6 +385,7 @@ fn collect_outcomes(progress: &mut Progress) -> Result<Evaluated, Stop> {
         return Err(Stop::Missing(object));
     }
     let mut outcomes = Vec::with_capacity(progress.outputs().len());
+    let has_failed_argument = progress.has_failed_argument();
     for step in progress.outputs() {
         let holders = progress.find_value(*step).map(|value| value.holders.clone());
         let outcome = match progress.get_resolution(*step) {
@@ -390,6 +394,7 @@ fn collect_outcomes(progress: &mut Progress) -> Result<Evaluated, Stop> {
             StepResolution::Error { error: StepError::Failure { failure, .. }, .. } => {
                 Outcome::Failure(*failure)
             }
+            _ if has_failed_argument => continue,
             StepResolution::Error { error: StepError::Aborted(abort), .. } => {
                 return Err(Stop::Aborted(abort.clone()));
             }

@@ -32,3 +32,20 @@ impl RecordMemory {
         self.permits.acquire_many(record_count.min(self.max_record_count) as u32).await.ok()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use futures::FutureExt;
+
+    #[test]
+    fn large_batches_wait_for_one_another_and_small_ones_do_not() {
+        let memory = RecordMemory::new(1000 * GRAPH_MEMORY_DIVISOR * TRANSIT_BYTES_PER_RECORD);
+        let reserve = |record_count| memory.reserve_records(record_count).now_or_never();
+        let permits = [reserve(500), reserve(500), reserve(MIN_COUNTED_RECORD_COUNT - 1)];
+        assert!(permits.iter().all(Option::is_some));
+        assert!(reserve(MIN_COUNTED_RECORD_COUNT).is_none());
+        drop(permits);
+        assert!(reserve(8192).is_some());
+    }
+}

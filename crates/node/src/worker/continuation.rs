@@ -93,7 +93,7 @@ impl Worker {
         &self,
         task: &Task,
         continuation: &Continuation,
-        thunks: Vec<Hash>,
+        (thunks, are_arguments): (Vec<Hash>, bool),
         destination: Option<Destination>,
     ) -> Evaluation {
         let (worker, run) = (self.clone(), task.run.clone());
@@ -131,6 +131,7 @@ impl Worker {
             meter: run.meter.clone(),
             preferred_worker: destination.map(|destination| destination.node),
             thunks,
+            are_arguments,
         };
         let suspended_bytes = continuation.estimate_suspended_bytes(request.thunks.len());
         let evaluation = self.tasks.spawn_with_result(async move {
@@ -286,13 +287,20 @@ impl Worker {
         let Thunk { operation, arguments } = thunk;
         let demands: Vec<Hash> = arguments.iter().filter_map(|a| a.get_demand()).collect();
         if !demands.is_empty() {
-            let evaluation = self.start_evaluation(task, continuation, demands, None);
+            let evaluation = self.start_evaluation(task, continuation, (demands, true), None);
             continuation.add_evaluation(&*evaluation.await)?;
             let call = continuation.tail_calls.last_mut().expect("a tail call returned the thunk");
             call.cost.children.append(&mut continuation.children);
             if std::mem::take(&mut continuation.has_partial_children) {
                 call.cost.mark_partial();
             }
+        }
+        let mut outcomes =
+            arguments.iter().filter_map(|a| continuation.awaited.get(&a.get_demand()?));
+        if let Some(Outcome::Failure(failure)) =
+            outcomes.find(|outcome| outcome.get_value().is_none())
+        {
+            return Ok(Resumption::FailedArgument(*failure));
         }
         let mut values = SmallVec::new();
         for argument in arguments {
@@ -302,10 +310,9 @@ impl Worker {
                     values.push(Value::Thunk(target));
                     continue;
                 }
-                Argument::Strict(_) | Argument::Shallow(_) => match continuation.awaited[&target] {
-                    Outcome::Value(handle) => handle,
-                    Outcome::Failure(failure) => return Ok(Resumption::FailedArgument(failure)),
-                },
+                Argument::Strict(_) | Argument::Shallow(_) => {
+                    continuation.awaited[&target].get_value().expect("no demand has failed")
+                }
                 Argument::Object(_) | Argument::Reference(_) => {
                     let location = match continuation.locations.get(&target) {
                         Some(location) => location.clone(),
@@ -382,7 +389,7 @@ impl Worker {
         let arguments = continuation.values.iter().map(Value::to_argument).collect();
         let thunk = Thunk { operation: (*continuation.operation).clone(), arguments };
         let (key, _pin) = (continuation.key, self.store.insert_pinned(Object::from_thunk(&thunk)));
-        let evaluation = self.start_evaluation(task, continuation, vec![key], destination);
+        let evaluation = self.start_evaluation(task, continuation, (vec![key], false), destination);
         continuation.add_evaluation(&*evaluation.await)?;
         let outcome = continuation.awaited[&key];
         let holders = outcome.get_value().map(|h| continuation.locate_object(task, h).holders);

@@ -363,7 +363,7 @@ impl Host for NodeHost<'_> {
         if !unknown.is_empty() {
             self.continuation.record_handles(references);
             let evaluation =
-                self.worker.start_evaluation(self.task, self.continuation, unknown, None);
+                self.worker.start_evaluation(self.task, self.continuation, (unknown, false), None);
             let retained = evaluation.clone();
             let (step_id, start_time) = (self.task.step_id, Instant::now());
             let preemption = self.worker.update_worker(|state| {

@@ -81,10 +81,16 @@ impl Drop for Registration<'_> {
     }
 }
 
-/// Runs that differ in these fields get different slots, or accept different checks.
-fn compute_await_key(NestedRequest { context, thunks, .. }: &NestedRequest) -> Hash {
-    let flags =
-        [context.is_check, context.is_background, context.is_arbitration, context.executes_twice];
+/// Runs that differ in these fields get different slots, accept different checks, or end at
+/// different times.
+fn compute_await_key(NestedRequest { context, thunks, are_arguments, .. }: &NestedRequest) -> Hash {
+    let flags = [
+        context.is_check,
+        context.is_background,
+        context.is_arbitration,
+        context.executes_twice,
+        *are_arguments,
+    ];
     Kind::Blob.hash_bytes(&wire::encode(&(context.job, flags, context.suspects.len(), thunks)))
 }
 

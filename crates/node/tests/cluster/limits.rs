@@ -3,6 +3,7 @@
 mod full_disks;
 mod memory;
 mod placement;
+mod requests;
 mod sizes;
 
 use crate::harness::{Cluster, create_step, get_error, parse_graph};

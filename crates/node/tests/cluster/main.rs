@@ -42,6 +42,7 @@ mod review_cost;
 mod rollbacks;
 mod sampled_checks;
 mod serial_hops;
+mod shared_awaits;
 mod slow_nodes;
 mod stale_waits;
 mod static_graphs;

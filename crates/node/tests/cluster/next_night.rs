@@ -180,3 +180,23 @@ async fn job_survives_the_loss_of_inherited_values_and_of_its_coordinator() {
         assert_eq!(report.status.totals.execution_count, 4);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn literals_count_toward_the_memory_for_bases() {
+    let mut cluster = Cluster::start_with_options(5, |options| {
+        keep_every_base(options);
+        options.memory_cache_bytes = 2 << 20;
+    })
+    .await;
+    let (module, mut bases) = (cluster.upload_module("toolbox").await, Vec::new());
+    for digit in ["1", "2"] {
+        let literal = json!({"name": "literal", "text": digit.repeat(600_000)});
+        let lines =
+            [module.clone(), literal, create_step("step", "toolbox", "length", &["literal"])];
+        bases.push((run_base(&mut cluster, &lines).await, lines));
+    }
+    for (index, (base, lines)) in bases.iter().enumerate() {
+        let result = submit_changes(&cluster, TENANT, (*base, lines), lines).await;
+        assert_eq!(result.err(), (index == 0).then_some(JobError::NotFound));
+    }
+}

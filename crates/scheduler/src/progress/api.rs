@@ -284,6 +284,15 @@ impl Progress {
         self.placement.release_dead_values(&self.dependencies);
     }
 
+    /// Makes the outputs the demands of one thunk, so that the failure of one overrides another's abort.
+    pub fn set_argument_outputs(&mut self, has_argument_outputs: bool) {
+        self.dependencies.has_argument_outputs = has_argument_outputs;
+    }
+
+    pub fn has_failed_argument(&self) -> bool {
+        self.dependencies.has_failed_argument()
+    }
+
     pub fn prefer_worker(&mut self, step: StepIndex, node: NodeIndex) {
         self.placement.prefer_worker(step, node);
     }

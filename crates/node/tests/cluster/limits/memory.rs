@@ -338,3 +338,26 @@ async fn jobs_that_each_exceed_the_disks_do_not_wait_for_one_another() {
     let elapsed_s = start_time.elapsed().as_secs();
     assert!(elapsed_s < 4 * 20, "the last job failed after {elapsed_s} s");
 }
+
+#[tokio::test(start_paused = true)]
+async fn worker_starts_no_step_while_many_logs_are_unrecorded() {
+    const STEP_COUNT: usize = 100;
+    let mut cluster = Cluster::start_with_options(1, limit_memory).await;
+    let (mut lines, log) = (vec![cluster.upload_module("toolbox").await], "x".repeat(8000));
+    for index in 0..STEP_COUNT {
+        lines.push(create_step(&index.to_string(), "toolbox", &format!("exit 1 {log}"), &[]));
+        lines[index + 1]["salt"] = index.to_string().into();
+    }
+    let job = cluster.submit_graph(&parse_graph(&lines), JobOptions::default()).await;
+    while cluster.sum_loads(|load| load.execution_count) == 0 {
+        sleep(Duration::from_millis(1)).await;
+    }
+    cluster.get_disk(0).set_sync_latency(Duration::from_millis(500));
+    let earlier_count = cluster.sum_loads(|load| load.execution_count);
+    sleep(Duration::from_millis(400)).await;
+    let count = cluster.sum_loads(|load| load.execution_count);
+    assert!(count < 20, "{count} executions, and {earlier_count} before the slow sync");
+    cluster.get_disk(0).set_sync_latency(Duration::ZERO);
+    let report = cluster.wait_for_report(job).await;
+    assert!(get_error(&report, STEP_COUNT - 1).ends_with(&log), "the log is incomplete");
+}

@@ -50,6 +50,17 @@ impl Dependencies {
                 || self.topology.order().iter().any(|step| !self.steps[*step].is_closed()))
     }
 
+    /// Whether the thunk whose demands are the outputs has failed.
+    pub fn has_failed_argument(&self) -> bool {
+        self.has_argument_outputs
+            && self.steps.errors.values().any(|error| matches!(error, StepError::Failure { .. }))
+            && self.outputs.steps().iter().any(|step| {
+                let cause = self.steps[*step].cause.map(|cause| &self.steps.errors[&cause]);
+                matches!(cause, Some(StepError::Failure { .. }))
+                    || self.steps[*step].find_settled_failure().is_some()
+            })
+    }
+
     fn count_aborts(&self) -> usize {
         self.steps.errors.values().filter(|error| matches!(error, StepError::Aborted(_))).count()
     }
@@ -58,9 +69,10 @@ impl Dependencies {
     pub fn find_final_abort(&self) -> Option<&StepError> {
         let is_overridable =
             self.evaluates_all_demands() && self.count_aborts() <= MAX_OVERRIDABLE_ABORT_COUNT;
+        let is_argument = |step| self.has_argument_outputs || !self.steps[step].is_output();
         self.steps.errors.iter().find_map(|(step, error)| match error {
             StepError::Failure { .. } => None,
-            StepError::Aborted(_) if is_overridable && !self.steps[*step].is_output() => None,
+            StepError::Aborted(_) if is_overridable && is_argument(*step) => None,
             _ => Some(error),
         })
     }

@@ -79,6 +79,8 @@ pub(super) struct Dependencies {
     pub outputs: Outputs,
     /// The run is a partition of a job with a budget.
     pub has_shared_budget: bool,
+    /// The outputs are the demands of one thunk, so the failure of any decides the run's result.
+    pub has_argument_outputs: bool,
     /// See [`Self::await_logged_inputs`].
     pub logged_inputs: Vec<StepIndex>,
     /// Cleared when the run is split, or expects the report of a settled step.
@@ -109,6 +111,7 @@ impl Dependencies {
             context,
             local_node,
             has_shared_budget: false,
+            has_argument_outputs: false,
             logged_inputs: Vec::new(),
             inherited: None,
             closed_demand_count: 0,
@@ -180,7 +183,7 @@ impl Dependencies {
         {
             self.outputs.close_first();
         }
-        self.outputs.find_first_open().is_none()
+        self.outputs.find_first_open().is_none() || self.has_failed_argument()
     }
 
     pub fn check_invariants(&self) {

@@ -1,0 +1,111 @@
+//! Transfers and reads wait for memory, and then get status 429.
+
+use crate::harness::{Cluster, create_step};
+use crate::tokens::{OPERATOR_TOKEN, apply_on_all_nodes};
+use axum::http::{Request, Response, StatusCode};
+use axum::{Router, body::Body, body::to_bytes};
+use futures::{StreamExt, future::join_all, stream};
+use hashfold_audit::Signer;
+use hashfold_control::{Command, Principal, Role, hash_token};
+use hashfold_gateway::{GatewayOptions, create_router};
+use std::time::Duration;
+use tokio::time::{sleep, timeout};
+use tower_service::Service;
+
+const BUFFER_BYTES: u64 = 32 << 20;
+const BLOB_BYTES: usize = 8 << 20;
+const REQUEST_COUNT: usize = 20;
+
+fn open_gateway(cluster: &Cluster) -> Router {
+    let options = GatewayOptions { buffer_budget_bytes: BUFFER_BYTES, ..GatewayOptions::default() };
+    create_router(cluster.get_gateway().clone(), Signer::from_secret(b"test"), options)
+}
+
+/// Returns before the response's body is read.
+async fn start_request(gateway: &Router, token: &str, route: &str, body: Body) -> Response<Body> {
+    let (method, path) = route.split_once(' ').unwrap();
+    let request = Request::builder().method(method).uri(path);
+    let request = request.header("authorization", format!("Bearer {token}"));
+    gateway.clone().call(request.body(body).unwrap()).await.unwrap()
+}
+
+/// Returns the number of successful requests, after asserting that the others got status 429, and
+/// that one succeeds once the responses are read.
+async fn count_admitted_requests(gateway: &Router, route: &str, request_count: usize) -> usize {
+    let send = || start_request(gateway, OPERATOR_TOKEN, route, Body::empty());
+    let mut responses = join_all((0..request_count).map(|_| send())).await;
+    responses.retain(|response| response.status() != StatusCode::TOO_MANY_REQUESTS);
+    let count = responses.len();
+    for response in responses {
+        assert_eq!(response.status(), StatusCode::OK, "{route}");
+        to_bytes(response.into_body(), usize::MAX).await.unwrap();
+    }
+    assert_eq!(send().await.status(), StatusCode::OK, "{route}");
+    count
+}
+
+#[tokio::test(start_paused = true)]
+async fn stalled_uploads_are_limited_and_leave_another_tenant_its_share() {
+    let cluster = Cluster::start(3).await;
+    let principal = Principal { tenant: cluster.create_tenant("other").await, role: Role::Admin };
+    let command = Command::CreateToken { hash: hash_token("other"), principal, created_at_ms: 0 };
+    apply_on_all_nodes(&cluster, command).await;
+    let gateway = open_gateway(&cluster);
+    let start_stalled_upload = |_| {
+        let chunks = stream::iter([std::io::Result::Ok(vec![1; 2 << 20])]).chain(stream::pending());
+        let uploading =
+            start_request(&gateway, OPERATOR_TOKEN, "PUT /v1/objects", Body::from_stream(chunks));
+        timeout(Duration::from_secs(30), uploading)
+    };
+    let upload_as_other_tenant = async {
+        sleep(Duration::from_secs(1)).await;
+        start_request(&gateway, "other", "PUT /v1/objects", vec![2; BLOB_BYTES].into()).await
+    };
+    let stalled_uploads = join_all((0..REQUEST_COUNT).map(start_stalled_upload));
+    let (results, response) = tokio::join!(biased; stalled_uploads, upload_as_other_tenant);
+    assert_eq!(response.status(), StatusCode::OK);
+    let statuses = Vec::from_iter(results.iter().flatten().map(Response::status));
+    // Each takes 3 MiB of the tenant's 28.
+    assert_eq!(statuses, [StatusCode::TOO_MANY_REQUESTS; REQUEST_COUNT - 9]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn unread_downloads_are_limited() {
+    let mut cluster = Cluster::start(3).await;
+    let line = cluster.upload_blob("blob", vec![1; BLOB_BYTES], 1).await;
+    let route = format!("GET /v1/objects/{}", line["hash"].as_str().unwrap());
+    // Each takes 5 MiB.
+    assert_eq!(count_admitted_requests(&open_gateway(&cluster), &route, REQUEST_COUNT).await, 6);
+}
+
+#[tokio::test(start_paused = true)]
+async fn single_body_may_exceed_the_budget() {
+    let cluster = Cluster::start(1).await;
+    let padding = "x".repeat(BUFFER_BYTES as usize);
+    let graph = serde_json::json!({"name": "text", "text": padding}).to_string()
+        + "\n{\"name\": \"step\", \"select\": \"text\", \"offset\": 0, \"length\": 1}\n";
+    let gateway = open_gateway(&cluster);
+    let response = start_request(&gateway, OPERATOR_TOKEN, "POST /v1/jobs", graph.into()).await;
+    assert_eq!(response.status(), StatusCode::OK);
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_of_a_large_job_take_turns_and_unread_responses_are_limited() {
+    let mut cluster =
+        Cluster::start_with_options(3, |options| options.graph_memory_bytes = 16 << 20).await;
+    let mut lines = vec![cluster.upload_module("toolbox").await];
+    for index in 0..1000 {
+        let name = format!("{index:0200}");
+        lines.push(create_step(&name, "toolbox", &format!("sum {index}"), &[]));
+    }
+    let report = cluster.run_lines(&lines).await;
+    let (job, gateway) = (report.status.job, open_gateway(&cluster));
+    let sources_route = format!("GET /v1/computations/{}/sources", report.outputs[0].computation);
+    for route in [&format!("GET /v1/jobs/{job}/summary"), &sources_route] {
+        assert_eq!(count_admitted_requests(&gateway, route, REQUEST_COUNT).await, REQUEST_COUNT);
+    }
+    // A response has 0.4 MB, and reads have 4 MiB.
+    let route = format!("GET /v1/jobs/{job}/report");
+    let count = count_admitted_requests(&gateway, &route, REQUEST_COUNT).await;
+    assert!((2..REQUEST_COUNT).contains(&count), "{count} requests");
+}
