@@ -6,6 +6,7 @@
 use hashfold_sandbox::HUGE_BUFFER_BYTES;
 use mimalloc::MiMalloc;
 use std::alloc::{GlobalAlloc, Layout, System};
+use std::ffi::c_long;
 
 pub struct Allocator;
 
@@ -47,13 +48,23 @@ pub fn allow_arenas() {
 /// By default mimalloc purges only whole huge pages, so a fragmented heap never shrinks. It must
 /// precede the start of a second thread.
 pub fn allow_small_purges() {
-    const MIN_PURGE_KIB: std::ffi::c_long = 64;
+    const MIN_PURGE_KIB: c_long = 64;
     // SAFETY: the process has one thread.
     unsafe {
         libmimalloc_sys::mi_option_set(
             libmimalloc_sys::mi_option_arena_purge_min_size,
             MIN_PURGE_KIB,
         )
+    }
+}
+
+/// Sets how long mimalloc keeps freed pages, and returns the earlier delay.
+pub fn replace_purge_delay(delay_ms: c_long) -> c_long {
+    // SAFETY: mimalloc 3 reads and writes the value of an option atomically.
+    unsafe {
+        let earlier_ms = libmimalloc_sys::mi_option_get(libmimalloc_sys::mi_option_purge_delay);
+        libmimalloc_sys::mi_option_set(libmimalloc_sys::mi_option_purge_delay, delay_ms);
+        earlier_ms
     }
 }
 

@@ -63,7 +63,7 @@ pub fn run_node(arguments: NodeArguments) -> Result<ExitStatus> {
     } else {
         delay_memory_purging();
     }
-    memory::start_purging(configuration.memory.pressure_bytes)?;
+    memory::start_purging(configuration.memory.purging_bytes)?;
     // Executions have their own threads. These move, hash and encrypt their data.
     // With only one, a busy coordinator would keep the API from answering. With one for each slot,
     // they limit a wide step's transfers although cores are idle.
@@ -113,10 +113,7 @@ pub fn raise_file_limit() {
 fn delay_memory_purging() {
     const PURGE_DELAY_MS: std::ffi::c_long = 10_000;
     if std::env::var_os("MIMALLOC_PURGE_DELAY").is_none() {
-        // SAFETY: the call is not thread-safe, and the node has not started a thread yet.
-        unsafe {
-            libmimalloc_sys::mi_option_set(libmimalloc_sys::mi_option_purge_delay, PURGE_DELAY_MS);
-        }
+        crate::allocator::replace_purge_delay(PURGE_DELAY_MS);
     }
 }
 

@@ -1,5 +1,6 @@
 //! Finds how much memory a node may use, and divides it.
 
+use crate::allocator;
 use anyhow::{Result, ensure};
 use std::{path::Path, time::Duration};
 
@@ -8,8 +9,6 @@ const MIN_RUNTIME_BYTES: u64 = 256 << 20;
 const MAX_CODE_CACHE_BYTES: u64 = 1 << 30;
 const MIN_STEP_BYTES: u64 = 64 << 20;
 const PURGE_CHECK_INTERVAL: Duration = Duration::from_millis(50);
-/// Pages are purged again once the process has grown by one part in this many of `pressure_bytes`.
-const PURGE_GROWTH_DIVISOR: u64 = 16;
 
 #[derive(Debug, PartialEq, Eq)]
 pub struct MemoryBudget {
@@ -21,6 +20,8 @@ pub struct MemoryBudget {
     pub graph_bytes: u64,
     /// For the bodies of requests and responses.
     pub buffer_bytes: u64,
+    /// The use from which freed memory returns to the kernel at once.
+    pub purging_bytes: u64,
     /// The use from which awaits may be aborted. An abort needs the rest until it has propagated.
     pub pressure_bytes: u64,
 }
@@ -48,23 +49,30 @@ impl MemoryBudget {
             step_bytes,
             graph_bytes,
             buffer_bytes,
+            purging_bytes: total_bytes / 2,
             pressure_bytes,
         })
     }
 }
 
-/// The allocator keeps freed pages for a delay, and some until it is told to purge them. They must not
-/// take a node that is near its limit beyond it.
-pub fn start_purging(pressure_bytes: u64) -> std::io::Result<()> {
+/// Makes the allocator purge freed pages at once while the process uses more than `threshold_bytes`.
+///
+/// It otherwise reuses them, also for the sparse pages that each thread keeps, where they stay resident.
+/// A few hundred threads would so take the node beyond its memory with little data.
+pub fn start_purging(threshold_bytes: u64) -> std::io::Result<()> {
     let purge_periodically = move || {
-        let mut lowest_bytes = 0;
+        let mut normal_delay_ms = None;
         while let Some(used_bytes) = measure_anonymous_bytes() {
-            lowest_bytes = used_bytes.min(lowest_bytes);
-            if used_bytes > pressure_bytes / 4 * 3
-                && used_bytes - lowest_bytes > pressure_bytes / PURGE_GROWTH_DIVISOR
-            {
-                crate::allocator::release_freed_memory();
-                lowest_bytes = used_bytes;
+            match normal_delay_ms {
+                None if used_bytes > threshold_bytes => {
+                    normal_delay_ms = Some(allocator::replace_purge_delay(0));
+                    allocator::release_freed_memory();
+                }
+                Some(delay_ms) if used_bytes < threshold_bytes / 8 * 7 => {
+                    allocator::replace_purge_delay(delay_ms);
+                    normal_delay_ms = None;
+                }
+                _ => {}
             }
             std::thread::sleep(PURGE_CHECK_INTERVAL);
         }

@@ -197,6 +197,9 @@ async fn literals_count_toward_the_memory_for_bases() {
     }
     for (index, (base, lines)) in bases.iter().enumerate() {
         let result = submit_changes(&cluster, TENANT, (*base, lines), lines).await;
-        assert_eq!(result.err(), (index == 0).then_some(JobError::NotFound));
+        assert!(
+            matches!((index, &result), (0, Err(JobError::NotFound)) | (1, Ok(()))),
+            "{result:?}"
+        );
     }
 }
