@@ -7,4 +7,4 @@ the node holds. The shares add up to half of the memory for graphs, so the sum c
 It is open because both simple fixes break a promise. A limit of half the memory refuses graphs that run today. Refusing the other tenants lets one
 endless job block their submissions. A fix must move the large job's state to other nodes or to the disk.
 
-No test covers the other causes: a worker's entries for the values of running jobs, and the 1 GiB of request bodies.
+No test covers another cause: a worker's entries for the values of running jobs.
