@@ -12,13 +12,16 @@ from typing import Any
 import fsspec
 import h5py
 import hashfold
+import icechunk
 import numpy as np
 import pytest
 import xarray as xr
 from fsspec.implementations.memory import MemoryFileSystem
 from hashfold import _native
 from hashfold.arrays.expressions.storage import StoredFile
-from hashfold.arrays.input import listing, versions, zarr_store
+from hashfold.arrays.input import cache, listing, versions, zarr_store
+from hashfold.arrays.input.file_systems import BucketFileSystem
+from hashfold.arrays.input.icechunk_input import IcechunkFileSystem
 from hashfold.cluster import find_executable
 
 pytestmark = [pytest.mark.usefixtures("cluster"), pytest.mark.filterwarnings("ignore")]
@@ -176,13 +179,100 @@ def test_saved_graph_never_reads_a_changed_file(cluster: Any, tmp_path: Path) ->
 
 @pytest.mark.parametrize("key", ["LastModified", "mtime", "created"])
 def test_recent_modification_time_is_no_final_version(key: str) -> None:
-    def is_final(age: datetime.timedelta) -> bool:
+    def is_final(age: datetime.timedelta, file_system: Any) -> bool:
         details = {"size": 1, "ETag": '""', key: datetime.datetime.now(datetime.UTC) - age}
         version = listing.get_remote_version(details)
-        return versions.is_version_final(StoredFile("a", 1, version, MemoryFileSystem()))
+        return versions.is_version_final(StoredFile("a", 1, version, file_system))
 
-    assert not is_final(datetime.timedelta(0))
-    assert is_final(datetime.timedelta(days=1))
+    assert not is_final(datetime.timedelta(0), BucketFileSystem())
+    assert is_final(datetime.timedelta(days=1), BucketFileSystem())
+    assert not is_final(datetime.timedelta(days=1), MemoryFileSystem())
+
+
+@pytest.mark.parametrize(
+    ("url", "tag", "is_final"),
+    [
+        ("s3://a/b", '"1"', True),
+        ("http://a/b", '"1"', True),
+        ("http://a/b", 'W/"1"', False),
+        ("simplecache::http://a/b", '"1"', False),
+        ("dir://b::http://a", '"1"', False),
+    ],
+)
+def test_only_a_strong_tag_of_a_server_is_final(url: str, tag: str, is_final: bool) -> None:
+    version = listing.get_remote_version({"size": 1, "ETag": tag})
+    file = StoredFile("b", 1, version, fsspec.url_to_fs(url)[0])
+    assert versions.is_version_final(file) == is_final
+
+
+def test_location_has_the_endpoint_of_the_environment(monkeypatch: pytest.MonkeyPatch) -> None:
+    for endpoint in ("http://first.invalid", "http://second.invalid"):
+        monkeypatch.setenv("AWS_ENDPOINT_URL_S3", endpoint)
+        assert endpoint in cache.get_location(StoredFile("a/b", 1, "", BucketFileSystem()))
+
+
+@pytest.mark.parametrize("pattern", ["tar://tas.nc::{}.tar", "dir://tas.nc::file://{}"])
+def test_members_with_equal_names_sizes_and_times_differ(tmp_path: Path, pattern: str) -> None:
+    for time, name in enumerate(["first", "second", "first"]):
+        write_step(path := tmp_path / name / "tas.nc", time)
+        os.utime(path, (1, 1))
+        with tarfile.open(tmp_path / f"{name}.tar", "w") as archive:
+            archive.add(path, path.name)
+        actual = hashfold.open_dataset(pattern.format(tmp_path / name)).compute()
+        xr.testing.assert_equal(actual, xr.load_dataset(path))
+
+
+def test_file_that_was_overwritten_while_open_has_its_new_metadata(tmp_path: Path) -> None:
+    write_step(path := tmp_path / "tas.nc", 0, 0.5)
+    write_step(corrected_path := tmp_path / "corrected.nc", 1, 0.25)
+    with xr.open_dataset(path, engine="h5netcdf") as earlier:
+        earlier.load()
+        path.write_bytes(corrected_path.read_bytes())
+        actual = hashfold.open_dataset(path).compute()
+    xr.testing.assert_equal(actual, xr.load_dataset(corrected_path))
+
+
+@pytest.mark.parametrize("dtype", ["f8", "S1"])
+def test_loaded_values_in_another_file_are_an_error(tmp_path: Path, dtype: str) -> None:
+    """They could change without a new version."""
+    with h5py.File(tmp_path / "a.h5", "w") as file:
+        external = [(str(tmp_path / "labels"), 0, h5py.h5f.UNLIMITED)]
+        file.create_dataset("x", data=np.arange(2).astype(dtype), external=external).make_scale()
+    with pytest.raises(hashfold.UnsupportedFormatError, match="external storage"):
+        hashfold.open_dataset(tmp_path / "a.h5")
+
+
+@pytest.mark.parametrize("has_checksum", [False, True])
+def test_virtual_icechunk_chunk_is_read_again(tmp_path: Path, has_checksum: bool) -> None:
+    prefix, config = f"file://{tmp_path}/", icechunk.RepositoryConfig.default()
+    container = icechunk.VirtualChunkContainer(
+        prefix, icechunk.local_filesystem_store(str(tmp_path))
+    )
+    config.set_virtual_chunk_container(container)
+    storage = icechunk.local_filesystem_storage(str(tmp_path / "repository"))
+    repository = icechunk.Repository.create(storage, config, {prefix: None})
+    session = repository.writable_session("main")
+    encoding = {"tas": {"chunks": (100,), "compressors": None}}
+    dataset = xr.Dataset({"tas": ("x", np.ones(200)), "height": 2.0})
+    dataset.to_zarr(session.store, group="c/1", encoding=encoding, consolidated=False)
+    np.full(100, 2.0).tofile(path := tmp_path / "chunk")
+    os.utime(path, (1, 1))
+    checksum = datetime.datetime.fromtimestamp(2, datetime.UTC) if has_checksum else None
+    session.store.set_virtual_ref(
+        "c/1/tas/c/1", f"file://{path}", offset=0, length=800, checksum=checksum
+    )
+    session.commit("Add tas")
+    store = repository.readonly_session("main").store
+    assert hashfold.open_dataset(store, group="c/1").tas.sum() == 300
+    np.full(100, 3.0).tofile(path)
+    if has_checksum:
+        with pytest.raises(hashfold.HashfoldError, match="checksum"):
+            hashfold.open_dataset(store, group="c/1").tas.sum().compute()
+    else:
+        assert hashfold.open_dataset(store, group="c/1").tas.sum() == 400
+    files = listing.list_files(IcechunkFileSystem.from_store(store), "repository")
+    mutable_paths = [file.path for file in files if not versions.is_version_final(file)]
+    assert mutable_paths == ["repository/c/1/tas/c/1"]
 
 
 @pytest.mark.parametrize(
@@ -322,3 +412,39 @@ def test_link_to_a_matched_directory_is_no_further_member(tmp_path: Path, patter
         (tmp_path / name).symlink_to(target)
     dataset = hashfold.open_dataset(tmp_path / "link" / pattern, concat_dim="time")
     assert dataset.time.values.tolist() == [0, 1, 2]
+
+
+def test_series_of_geotiff_files_follows_a_new_sidecar(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    import rasterio
+
+    monkeypatch.setattr("hashfold.arrays.input.series.MIN_FILE_COUNT", 2)
+    monkeypatch.setattr("hashfold.arrays.input.versions.is_version_final", lambda _: True)
+    profile = {"driver": "GTiff", "count": 1, "height": 1, "width": 2, "dtype": "float32"}
+    for index in range(2):
+        profile["transform"] = rasterio.Affine(1, 0, 10 + 2 * index, 0, -1, 50)
+        with rasterio.open(tmp_path / f"{index}.tif", "w", **profile) as image:
+            image.write(np.array([[[index - 9, 1]]], "float32"))
+    assert hashfold.open_dataset(tmp_path / "*.tif").band_data.min() == -9
+    band = '<PAMRasterBand band="1"><NoDataValue>-9</NoDataValue></PAMRasterBand>'
+    (tmp_path / "0.tif.aux.xml").write_text(f"<PAMDataset>{band}</PAMDataset>")
+    assert hashfold.open_dataset(tmp_path / "*.tif").band_data.min() == -8
+
+
+def test_grib_files_are_compared_for_each_filter(tmp_path: Path) -> None:
+    import eccodes
+
+    for last_value in (5.0, 9.0):
+        with (tmp_path / f"{last_value}.grib2").open("wb") as file:
+            for step, value in {0: 0.0, 24: last_value}.items():
+                message = eccodes.codes_grib_new_from_samples("regular_ll_sfc_grib2")
+                eccodes.codes_set(message, "step", step)
+                value_count = eccodes.codes_get_size(message, "values")
+                eccodes.codes_set_values(message, np.full(value_count, value))
+                eccodes.codes_write(message, file)
+                eccodes.codes_release(message)
+    for step, expected in {0: 0, 24: 7}.items():
+        options: Any = {"data_vars": "different", "filter_by_keys": {"step": step}}
+        [field] = hashfold.open_dataset(tmp_path / "*.grib2", concat_dim="run", **options).values()
+        assert field.mean() == expected

@@ -107,7 +107,8 @@ class StoredArray:
     is_unallocated: bool = False
     # Why absent chunks could be either data or missing, if they could.
     ambiguity: str | None = None
-    # The NetCDF group. Those of one file may have variables of the same name.
+    # The NetCDF group, or a hash of the GRIB messages. With `name`, it identifies the array in
+    # `file`.
     group: str = ""
 
 

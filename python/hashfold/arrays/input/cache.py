@@ -16,8 +16,9 @@ from fsspec import AbstractFileSystem
 
 from hashfold import _native
 from hashfold.arrays.expressions.storage import StoredFile
+from hashfold.arrays.input.file_systems import BucketFileSystem
 
-FILE_NAME = "files-4.sqlite"
+FILE_NAME = "files-5.sqlite"
 MAX_ENTRY_BYTES = 256 << 10
 MAX_TOTAL_BYTES = 1 << 30
 # SQLite limits the parameters of a query.
@@ -36,15 +37,19 @@ def describe_libraries() -> str:
     return _native.hash_blob(" ".join(versions).encode() + sources)
 
 
-@functools.lru_cache(maxsize=16)
 def describe_file_system(file_system: AbstractFileSystem) -> str:
-    options = file_system.storage_options
-    endpoint = options.get("endpoint_url") or options.get("client_kwargs", {}).get("endpoint_url")
-    endpoint = endpoint or getattr(file_system, "address", {}).get("endpoint")
-    return f"{endpoint or ''} {file_system.unstrip_protocol('')}"
+    """Names the server, which the environment may select, and the protocol."""
+    if isinstance(file_system, BucketFileSystem):
+        server = file_system.address["endpoint"]
+    elif client := getattr(file_system, "_s3", None):
+        server = client.meta.endpoint_url
+    else:
+        server = getattr(file_system, "account_name", None)
+    return f"{server or ''} {file_system.unstrip_protocol('')}"
 
 
 def get_location(file: StoredFile) -> str:
+    """Unique among the files whose versions can be final."""
     is_local = file.file_system is None
     return file.path if is_local else describe_file_system(file.file_system) + file.path
 

@@ -198,6 +198,14 @@ class Opener:
             dataset = open_file(file, self.options, self.cache)
             return self._prepare_part(file.file_system, file.path, dataset)
 
+    def open_series_part(self, file: StoredFile) -> Part:
+        with name_file(file.path), convert_read_errors():
+            is_uncached = not self.cache.find_value(file)
+            has_sidecars = is_uncached and read_version(file, 0, 4).startswith(TIFF_SIGNATURES)
+        if has_sidecars:
+            raise series.IrregularFilesError
+        return self.open_netcdf_part(file)
+
     def open_zarr_part(self, match: Match) -> Part:
         file_system, path, _ = match
         with name_file(path):

@@ -51,6 +51,10 @@ class NodeFileSystem(AbstractFileSystem):  # type: ignore[misc]
     def read_range(self, file: StoredFile, start: int, end: int) -> bytes:
         raise NotImplementedError
 
+    def is_immutable(self, file: StoredFile) -> bool:
+        """Whether every read of the version `file` gives the same bytes, or fails."""
+        return False
+
     def _describe_entry(self, path: str, file: StoredFile | None) -> dict[str, Any]:
         if file is None:
             return {"name": path, "type": "directory", "size": 0}
@@ -185,6 +189,9 @@ class BucketFileSystem(NodeFileSystem):
         bucket, item = describe_bucket_object(file)
         return self.connect_bucket(bucket).read_range(item, start, end)
 
+    def is_immutable(self, file: StoredFile) -> bool:
+        return True
+
 
 def describe_bucket_object(file: StoredFile) -> tuple[str, tuple[str, int, str]]:
     bucket, _, key = file.path.partition("/")
@@ -272,3 +279,6 @@ class TreeFileSystem(NodeFileSystem):
 
     def read_range(self, file: StoredFile, start: int, end: int) -> bytes:
         return self._connect().read_range(file.version, start, max(0, end - start))
+
+    def is_immutable(self, file: StoredFile) -> bool:
+        return True

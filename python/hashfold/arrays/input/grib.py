@@ -9,6 +9,7 @@ from typing import Any
 import numpy as np
 import xarray as xr
 
+from hashfold import _native
 from hashfold.arrays.array import LazyArray
 from hashfold.arrays.expressions.nodes import Source
 from hashfold.arrays.expressions.storage import Chunk, Encoding, StoredArray, StoredFile
@@ -49,6 +50,10 @@ def index_messages(file: StoredFile, path: str, name: str, array: Any, options: 
             read_variable, file, name, options | {"engine": "cfgrib", "indexpath": ""}
         ),
         file,
+        # The options select the messages, so one name can stand for different ones.
+        group=_native.hash_blob(
+            repr([(key, item.offset) for key, item in chunks.items()]).encode()
+        ),
     )
 
 

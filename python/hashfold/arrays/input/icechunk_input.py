@@ -1,6 +1,7 @@
 """Presents one version of an Icechunk repository as files, which pass through the client."""
 
 import asyncio
+import re
 import uuid
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -15,10 +16,12 @@ from hashfold.arrays.compat.zarr_event_loop import collect_aiterator, sync
 from hashfold.arrays.expressions.storage import StoredFile
 from hashfold.arrays.input.file_systems import NodeFileSystem
 from hashfold.arrays.input.icechunk_session import copy_session, is_in_memory
+from hashfold.errors import HashfoldError
 
 # The path of the root group.
 ROOT_PATH = "repository"
 DOWNLOAD_THREAD_COUNT = 16
+CHUNK_KEY_PATTERN = re.compile(r"(?P<array_path>.*)/c(?P<coordinates>(/\d+)*)")
 
 
 def freeze_store(store: Any) -> Any:
@@ -32,7 +35,7 @@ def freeze_store(store: Any) -> Any:
 
 
 class IcechunkFileSystem(NodeFileSystem):
-    """All files have the same `version`, which identifies the contents of `store`."""
+    """All files have the same `version`, which identifies all in `store` but virtual chunks."""
 
     protocol = "icechunk"
 
@@ -72,12 +75,24 @@ class IcechunkFileSystem(NodeFileSystem):
     def find_entry(self, path: str) -> StoredFile | None:
         key = path.partition("/")[2]
         # Icechunk raises an error for a key that is neither metadata nor a chunk.
-        is_chunk = f"/{key}".rstrip("/0123456789").endswith("/c")
+        is_chunk = CHUNK_KEY_PATTERN.fullmatch(f"/{key}")
         if self._has_node(path):
             return None
         if (is_chunk or path.endswith("/zarr.json")) and sync(self._store.exists(key)):
             return self._describe_keys([key])[0]
         raise FileNotFoundError(self.unstrip_protocol(path))
+
+    def is_immutable(self, file: StoredFile) -> bool:
+        """A virtual chunk is a range of another file, which can change without a commit."""
+        if (session := getattr(self._store, "session", None)) is None:
+            return True
+        from icechunk import ChunkType
+
+        if not (match := CHUNK_KEY_PATTERN.fullmatch(file.path.removeprefix(ROOT_PATH))):
+            return file.path.endswith("/zarr.json")
+        coordinates = list(map(int, match["coordinates"].split("/")[1:]))
+        kind = session.chunk_type(match["array_path"] or "/", coordinates)
+        return kind in (ChunkType.INLINE, ChunkType.NATIVE)
 
     def read_range(self, file: StoredFile, start: int, end: int) -> bytes:
         request = None if (start, end) == (0, file.size) else RangeByteRequest(start, end)
@@ -85,8 +100,13 @@ class IcechunkFileSystem(NodeFileSystem):
         return bytes(sync(self._store.get(key, default_buffer_prototype(), request)).to_bytes())
 
     def get(self, paths: Sequence[str], local_paths: Sequence[str]) -> None:
+        from icechunk import IcechunkError
+
         def download_file(path: str, local_path: str) -> None:
-            value = sync(self._store.get(path.partition("/")[2], default_buffer_prototype()))
+            try:
+                value = sync(self._store.get(path.partition("/")[2], default_buffer_prototype()))
+            except IcechunkError as error:
+                raise HashfoldError(f"cannot read {path}: {error}") from error
             Path(local_path).write_bytes(value.to_bytes())
 
         with ThreadPoolExecutor(DOWNLOAD_THREAD_COUNT) as pool:

@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import math
+import threading
 from collections.abc import Iterator, Mapping
 from typing import IO, Any
 
@@ -34,6 +35,8 @@ HDF5_CODECS = {1: "zlib", 3: "fletcher32", 32001: "blosc", 32015: "zstd"}
 HDF5_SHUFFLE_ID = 2
 # By NetCDF-3 type code.
 CLASSIC_DTYPES = {1: ">i1", 2: "S1", 3: ">i2", 4: ">i4", 5: ">f4", 6: ">f8"}
+
+_local_hdf5_lock = threading.RLock()
 
 
 def list_hdf5_codecs(dataset: h5py.Dataset) -> tuple[Codec, ...]:
@@ -107,6 +110,8 @@ def find_hdf5_dataset(file: h5py.File, group: str, name: str) -> h5py.Dataset:
     dataset = file[renamed_path if renamed_path in file else f"{group}/{name}"]
     if dataset.file != file:
         raise UnsupportedFormatError(f"it is a link to the file {dataset.file.filename}")
+    if dataset.is_virtual or dataset.external:
+        raise UnsupportedFormatError("virtual datasets and external storage are not supported")
     return dataset
 
 
@@ -149,7 +154,8 @@ class Hdf5Container:
         self.dataset = xr.open_dataset(store, **RAW_OPTIONS)
 
     def check_lost_chunks(self, name: str) -> None:
-        """HDF5 itself fails to read a lost chunk."""
+        """HDF5 itself fails to read a lost chunk. This refuses values in another file."""
+        find_hdf5_dataset(self._hdf5, self._group, name)
 
     def find_unwritten_elements(self, name: str) -> NDArray[np.bool_] | None:
         dataset, raw = (
@@ -172,10 +178,8 @@ class Hdf5Container:
             find_hdf5_dataset(self._hdf5, self._group, name),
             self.dataset.variables[name],
         )
-        if dataset.is_virtual or dataset.external or dataset.file.userblock_size:
-            raise UnsupportedFormatError(
-                "virtual datasets, external storage and user blocks are not supported"
-            )
+        if dataset.file.userblock_size:
+            raise UnsupportedFormatError("user blocks are not supported")
         # HDF5 converts other bit layouts, such as those of the n-bit filter, while it reads.
         if not has_standard_type(dataset):
             raise UnsupportedFormatError(
@@ -358,6 +362,21 @@ def read_values(file: StoredFile, group: str, name: str) -> NDArray[Any]:
 
 
 @contextlib.contextmanager
+def open_hdf5(source: str | IO[bytes]) -> Iterator[h5py.File]:
+    """Shares no cached metadata with a handle that was opened before the file was overwritten.
+
+    HDF5 shares it among the handles with one inode and driver. So a local file gets a driver that
+    h5netcdf and netCDF4 do not use, in one thread at a time. A stream would ignore a writer's lock.
+    """
+    is_local = isinstance(source, str)
+    with (
+        _local_hdf5_lock if is_local else contextlib.nullcontext(),
+        h5py.File(source, driver="stdio" if is_local else None) as hdf5,
+    ):
+        yield hdf5
+
+
+@contextlib.contextmanager
 def open_netcdf(file: StoredFile, group: str) -> Iterator[ClassicContainer | Hdf5Container]:
     with open_version(file) as stream:
         signature = stream.read(4)
@@ -372,7 +391,7 @@ def open_netcdf(file: StoredFile, group: str) -> Iterator[ClassicContainer | Hdf
             with xr.open_dataset(source, engine="scipy", **RAW_OPTIONS) as dataset:
                 yield ClassicContainer(file, header, correct_names(dataset))
         elif signature == HDF5_SIGNATURE:
-            with h5py.File(source) as hdf5:
+            with open_hdf5(source) as hdf5:
                 yield Hdf5Container(file, hdf5, group)
         else:
             raise UnsupportedFormatError(

@@ -59,6 +59,9 @@ class ReferenceFileSystem(NodeFileSystem):
             raise InvalidInputError(f"the reference {entry} exceeds the file's {target.size} bytes")
         return Chunk(target, offset, size)
 
+    def is_immutable(self, file: StoredFile) -> bool:
+        return not isinstance(self._references[file.path], list | tuple)
+
     def _decode_contents(self, path: str) -> bytes:
         entry = self._references[path]
         text = json.dumps(entry) if isinstance(entry, dict) else entry

@@ -43,13 +43,14 @@ DIGITS = b"0123456789"
 
 class Opener(Protocol):
     def index_files(self, files: Sequence[StoredFile]) -> list[StoredFile]:
-        """Returns `files` with the fingerprints that `open_netcdf_part` needs."""
+        """Returns `files` with the fingerprints that `open_series_part` needs."""
 
-    def open_netcdf_part(self, file: StoredFile) -> Part: ...
+    def open_series_part(self, file: StoredFile) -> Part:
+        """Raises `IrregularFilesError` unless the contents of `file` alone determine the part."""
 
 
 class IrregularFilesError(Exception):
-    """The files do not simply continue each other."""
+    """The files do not simply continue each other, or their datasets cannot be cached."""
 
 
 class FilePickler(pickle.Pickler):
@@ -192,7 +193,7 @@ def open_series(
 
     def describe_segment(segment: list[StoredFile]) -> tuple[str, str]:
         """Only final versions are stored, so an entry proves that they are."""
-        text = "\0".join([f"{file.path}\0{file.version}" for file in segment])
+        text = "\0".join([f"{get_location(file)}\0{file.version}" for file in segment])
         return get_location(segment[0]), _native.hash_blob(text.encode(errors="surrogateescape"))
 
     def load_segment(segment: list[StoredFile]) -> Part | None:
@@ -210,7 +211,7 @@ def open_series(
                 parts.append(entry)
                 continue
             segment = list(itertools.islice(indexed, len(segment)))
-            part, *others = map(opener.open_netcdf_part, segment)
+            part, *others = map(opener.open_series_part, segment)
             if others:
                 part = Part(part.path, join_parts([part, *others], combine, cache.topic))
             if all(file.fingerprint == file.version for file in segment):

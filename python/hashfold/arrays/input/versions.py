@@ -2,6 +2,7 @@
 
 A write through a memory mapping changes a file's timestamps only if its page was clean, and on some
 file systems never. So a version is *final* only after the file was synced on one that tracks them.
+Any other version is final only if its file system proves that.
 """
 
 import contextlib
@@ -15,6 +16,8 @@ from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import IO
+
+from fsspec import AbstractFileSystem
 
 from hashfold import _native
 from hashfold.arrays.expressions.storage import TIME_VERSION_MARK, StoredFile
@@ -32,6 +35,10 @@ MEMORY_FILE_SYSTEMS = ("devtmpfs", "hugetlbfs", "ramfs", "rootfs", "tmpfs")
 # Their server keeps the timestamps, however they are mounted.
 NETWORK_FILE_SYSTEMS = ("lustre", "nfs", "nfs4")
 SYNC_THREAD_COUNT = 16
+# Their servers assign the versions. In an archive, or through SFTP, a writer sets the modification
+# time, and a file system that wraps another may return other bytes than its version stands for.
+VERSIONED_PROTOCOLS = {"abfs", "gs", "http", "s3"}
+WEAK_TAG_MARK = ":W/"
 
 _verdicts_by_device: dict[int, bool] = {}
 
@@ -92,12 +99,23 @@ def may_be_in_foreign_layer(status: os.stat_result) -> bool:
     return status.st_ino >= 1 << 32 and is_overlay(status.st_dev)
 
 
+def is_remote_version_final(file_system: AbstractFileSystem, file: StoredFile) -> bool:
+    # A caching file system's instance has the protocol of its target.
+    protocol = type(file_system).protocol
+    protocols = {protocol} if isinstance(protocol, str) else set(protocol)
+    _, mark, seconds = file.version.partition(TIME_VERSION_MARK)
+    if mark:
+        # The server's clock may differ from this one.
+        return "s3" in protocols and time.time() - float(seconds) > 3600
+    if isinstance(file_system, NodeFileSystem):
+        return file_system.is_immutable(file)
+    return bool(protocols & VERSIONED_PROTOCOLS) and WEAK_TAG_MARK not in file.version
+
+
 def is_version_final(file: StoredFile) -> bool:
     """Whether any later change to `file` will give it another version. It syncs a local file."""
     if file.file_system is not None:
-        _, mark, seconds = file.version.partition(TIME_VERSION_MARK)
-        # The server's clock may differ from this one.
-        return not mark or time.time() - float(seconds) > 3600
+        return is_remote_version_final(file.file_system, file)
     try:
         with open(file.path, "rb", buffering=0) as stream:
             status = os.fstat(stream.fileno())

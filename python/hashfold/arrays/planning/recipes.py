@@ -31,7 +31,7 @@ from hashfold.arrays.expressions.nodes import (
 )
 from hashfold.arrays.expressions.storage import Blob, Chunk, Coordinates, StoredFile
 from hashfold.arrays.expressions.views import orient_key
-from hashfold.arrays.input.cache import describe_libraries, open_cache
+from hashfold.arrays.input.cache import describe_libraries, get_location, open_cache
 from hashfold.arrays.planning.kernels import get_pinned_hash
 from hashfold.arrays.planning.lowering import Indexes, Resolver, list_results, split_concatenation
 from hashfold.graph import Node
@@ -269,5 +269,5 @@ class RecipeBook:
                     raise UncacheableError
             if not all(file and file.fingerprint for file in files):
                 raise UncacheableError
-            yield "\0".join([f"{file.path}\0{file.fingerprint}" for file in files])
+            yield "\0".join([f"{get_location(file)}\0{file.fingerprint}" for file in files])
             run.files += files
