@@ -255,6 +255,34 @@ def test_override_drops_no_file_with_a_scalar_time(tmp_path: Path) -> None:
         open_parts(tmp_path, *parts, compat="override")
 
 
+@pytest.mark.parametrize("options", [{}, {"combine": "nested", "join": "outer"}])
+@pytest.mark.parametrize("day_count", [1, 2])
+def test_override_drops_no_version_of_a_file(tmp_path: Path, day_count: int, options: Any) -> None:
+    parts = [create_part([day]) + version for day in range(day_count) for version in (0, 10)]
+    with pytest.raises(hashfold.InvalidInputError, match=r"'tas' has conflicting values"):
+        open_parts(tmp_path, *parts, compat="override", **options)
+
+
+@pytest.mark.parametrize("difference", [0, 1])
+def test_override_drops_no_file_among_scalar_times(tmp_path: Path, difference: int) -> None:
+    part = create_part([0]).isel(time=0)
+    other = (part + difference).assign_coords(time=part.time + np.timedelta64(1, "D"))
+    with pytest.raises(hashfold.InvalidInputError, match="conflicting values"):
+        open_parts(tmp_path, part, other, compat="override")
+
+
+@pytest.mark.parametrize("day_count", [1, 2])
+def test_override_takes_the_first_height_as_xarray_does(tmp_path: Path, day_count: int) -> None:
+    parts = [
+        create_part([day], name).assign_coords(height=height)
+        for name, height in {"tas": 2, "uas": 10}.items()
+        for day in range(day_count)
+    ]
+    options: Any = {"data_vars": "minimal", "coords": "minimal", "compat": "override"}
+    actual = open_parts(tmp_path, *parts, **options).compute()
+    xr.testing.assert_equal(actual, xr.combine_by_coords(parts, **options))
+
+
 def test_file_without_time_steps_keeps_its_static_variables(tmp_path: Path) -> None:
     parts = create_part([], area=("lat", [2.0, 3.0]), gain=9.0), create_part([0, 1], gain=1.0)
     xr.testing.assert_equal(

@@ -340,6 +340,16 @@ def test_pattern_follows_links_to_directories(tmp_path: Path, pattern: str) -> N
     assert hashfold.open_dataset(tmp_path / "archive" / pattern).time.values.tolist() == [0, 1]
 
 
+@pytest.mark.parametrize("pattern", ["*/data/tas.nc", "*/*/*.nc", "**/tas.nc"])
+@pytest.mark.parametrize("link", ["r1", "r1/data"])
+def test_broken_link_to_a_directory_is_an_error(tmp_path: Path, pattern: str, link: str) -> None:
+    write_step(tmp_path / "r0/data/tas.nc", 0)
+    (tmp_path / link).parent.mkdir(exist_ok=True)
+    (tmp_path / link).symlink_to("unmounted/volume")
+    with pytest.raises(FileNotFoundError, match=f"/{link}'"):
+        hashfold.open_dataset(tmp_path / pattern)
+
+
 def test_recursive_pattern_matches_each_directory_once(tmp_path: Path) -> None:
     for time, name in enumerate(["v1", "v2"]):
         write_step(tmp_path / name / "tas.nc", time)

@@ -1,6 +1,7 @@
 """xclim's indicators stay lazy, and give the results that they give in memory."""
 
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any
 
 import hashfold
@@ -8,7 +9,8 @@ import numpy as np
 import pytest
 import xarray as xr
 import xclim
-from support import assert_agreement, create_dataset
+from support import assert_agreement, create_dataset, write_and_open
+from xclim.compute import run_length
 from xclim.core.calendar import percentile_doy
 from xclim.core.options import set_options
 
@@ -47,3 +49,13 @@ def test_indicator_agrees_with_xclim_in_memory(datasets: Any, name: str, uses_uf
         return next(iter(result.values())) if isinstance(result, xr.Dataset) else result
 
     assert_agreement(compute_indicator, *datasets)
+
+
+@pytest.mark.parametrize("statistic", ["max", "mean", "std", "sum", "count", "q90"])
+def test_runs_with_missing_values_agree_with_xclim(tmp_path: Path, statistic: str) -> None:
+    nan = np.nan
+    values = np.array([[1, 1, 0, 1], [nan] * 4, [0, nan, 1, 0], [1, 1, nan, 1], [0, 0, 0, 1]])
+    lazy = write_and_open(tmp_path / "mask.nc", values)
+    actual = run_length.statistics_run_ufunc(lazy, statistic, 2, "x1")
+    expected = [run_length.statistics_run_1d(line, statistic, 2) for line in values]
+    np.testing.assert_array_equal(actual.values, expected)

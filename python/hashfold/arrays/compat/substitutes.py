@@ -62,7 +62,10 @@ def summarize_runs(is_set: Any, statistic: str, window: int) -> Any:
         summary = np.nanquantile(runs, float(f"0.{statistic[1:]}"), axis=-1)
     else:
         summary = getattr(np, f"nan{statistic}")(runs, axis=-1)
-    return np.where(np.isnan(summary), 0.0, summary)
+    # Without a long run, xclim gives NaN for a line with a missing value, and otherwise 0.
+    is_float = is_set.dtype.kind == "f"
+    default = np.where(np.isnan(is_set).any(axis=-1), np.nan, 0.0) if is_float else 0.0
+    return np.where(np.isnan(summary), default, summary)
 
 
 def sum_runs(is_set: Any, window: int) -> Any:

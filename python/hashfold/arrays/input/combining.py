@@ -9,7 +9,7 @@ import contextlib
 import itertools
 import re
 from collections.abc import Hashable, Iterator, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -19,6 +19,7 @@ from numpy.typing import NDArray
 
 from hashfold.arrays.input.comparison import Comparer
 from hashfold.arrays.input.conventions import MARKER_ATTRIBUTES, RANGE_ATTRIBUTES
+from hashfold.arrays.times import MICROSECOND, subtract_times
 from hashfold.errors import InvalidInputError, UnsupportedOperationError
 
 # Each with the value that its absence means, if any. Decoding removes all of them but `units`.
@@ -85,7 +86,7 @@ def find_calendar(attributes: Mapping[Any, Any]) -> str | None:
 
 def list_interpreting_values(name: Hashable, variable: xr.Variable) -> Iterator[tuple[str, Any]]:
     """Omits the attributes whose absence is compatible with any value."""
-    # A dimension coordinate has no missing values.
+    # A dimension coordinate is expected to have no missing values.
     is_dimension = variable.dims == (name,)
     for key, default in INTERPRETING_ATTRIBUTES.items():
         value = variable.attrs.get(key, default)
@@ -289,11 +290,11 @@ def check_distinct_labels(parts: Sequence[Part], dim: Hashable) -> None:
 
 def differs_by_rounding(values: NDArray[Any], expected: NDArray[Any]) -> bool:
     """Whether each value is within a hundredth of a grid step, or as close as its dtype allows."""
-    steps = np.abs(np.diff(expected))
     if values.dtype.kind not in "iuf":
-        errors = np.abs(values - expected).astype("timedelta64[ns]")
-        tolerance = steps.min() / 100 if steps.size else MAX_TIME_ROUNDING
-        return bool((errors <= pd.Timedelta(tolerance).to_timedelta64()).all())
+        steps = np.abs(subtract_times(expected[1:], expected[:-1]))
+        tolerance = steps.min() / 100 if steps.size else MAX_TIME_ROUNDING / MICROSECOND
+        return bool((np.abs(subtract_times(values, expected)) <= tolerance).all())
+    steps = np.abs(np.diff(expected))
     errors = np.abs(values.astype(float) - expected.astype(float))
     spacings = [np.spacing(np.abs(item)) for item in (values, expected) if item.dtype.kind == "f"]
     tolerance = np.max(spacings, axis=0) if spacings else 0
@@ -331,6 +332,23 @@ def unify_rounded_coordinates(parts: Sequence[Part]) -> Iterator[Part]:
         yield Part(path, dataset)
 
 
+def select_overridden_names(parts: Sequence[Part], is_nested: bool) -> frozenset[Hashable]:
+    """The variables for which `compat="override"` drops no file's data.
+
+    They lack the combined dimensions. Without any, they are coordinates such as a height, of files
+    that each have other variables.
+    """
+    if not is_nested and (combined_dims := find_differing_dims(parts).keys()):
+        return frozenset(
+            name
+            for name, copies in list_variables(parts).items()
+            if all(combined_dims.isdisjoint(variable.dims) for _, variable in copies)
+        )
+    if len({frozenset(part.dataset.data_vars) for part in parts}) < len(parts):
+        return frozenset()
+    return frozenset(name for part in parts for name in part.dataset.coords)
+
+
 @contextlib.contextmanager
 def name_files(parts: Sequence[Part]) -> Iterator[None]:
     try:
@@ -342,7 +360,7 @@ def name_files(parts: Sequence[Part]) -> Iterator[None]:
 
 @dataclass(frozen=True)
 class Combiner:
-    """The fields other than `comparer` are the parameters of `xarray.open_mfdataset`."""
+    """The fields from `data_vars` to `combine_attrs` are parameters of `xarray.open_mfdataset`."""
 
     comparer: Comparer
     data_vars: Any = None
@@ -350,6 +368,8 @@ class Combiner:
     compat: str | None = None
     join: Any = "exact"
     combine_attrs: Any = "override"
+    # Where files have one of these at the same coordinates, the first file's is taken unchecked.
+    overridden_names: frozenset[Hashable] = frozenset()
 
     def combine_parts(self, parts: Sequence[Part], concat_dim: Any, is_nested: bool) -> xr.Dataset:
         check_attributes(parts)
@@ -357,10 +377,14 @@ class Combiner:
             parts = list(unify_rounded_coordinates(parts))
         if concat_dim is not None:
             return self._concatenate_parts(parts, concat_dim, is_ordered=False).dataset
-        if is_nested:
-            return self._merge_parts(parts).dataset
+        combiner = self
+        if self.compat == "override":
+            combiner = replace(self, overridden_names=select_overridden_names(parts, is_nested))
+        return (combiner._merge_parts if is_nested else combiner._combine_series)(parts).dataset
+
+    def _combine_series(self, parts: Sequence[Part]) -> Part:
         try:
-            return self._combine_tiles(parts).dataset
+            return self._combine_tiles(parts)
         except OverlapError:
             # Each variable may have its own series of files, which are cut at different times.
             series: dict[frozenset[Hashable], list[Part]] = {}
@@ -368,7 +392,7 @@ class Combiner:
                 series.setdefault(frozenset(part.dataset.data_vars), []).append(part)
             if len(series) == 1:
                 raise
-        return self._merge_parts(list(map(self._combine_tiles, series.values()))).dataset
+        return self._merge_parts(list(map(self._combine_tiles, series.values())))
 
     def _combine_tiles(self, parts: Sequence[Part]) -> Part:
         for dim in reversed(find_differing_dims(parts)):
@@ -401,7 +425,7 @@ class Combiner:
 
     def _find_conflict(self, copies: list[tuple[str, xr.Variable]]) -> str | None:
         """The path of the first copy that differs from the first one."""
-        for path, variable in copies[1:] if self.compat != "override" else ():
+        for path, variable in copies[1:]:
             if not self.comparer.are_equal(copies[0][1], variable):
                 return path
         return None
@@ -431,7 +455,7 @@ class Combiner:
                         f"{dim!r} of variable {name!r} is a scalar in {min(paths)}, but a "
                         "dimension in another file; pass concat_dim"
                     )
-            if path := self._find_conflict(copies):
+            if name not in self.overridden_names and (path := self._find_conflict(copies)):
                 raise InvalidInputError(
                     f"variable {name!r} has conflicting values at the same coordinates in "
                     f"{copies[0][0]} and {path}; pass concat_dim to stack the files, or "
@@ -464,7 +488,7 @@ class Combiner:
                 choice = "all"
             if choice == "all" if isinstance(choice, str) else name in choice:
                 stacked_names.append(name)
-            elif path := self._find_conflict(copies):
+            elif self.compat != "override" and (path := self._find_conflict(copies)):
                 if not isinstance(choice, str) or choice == "minimal":
                     raise InvalidInputError(
                         f"variable {name!r} lacks dimension {dim_name!r}, and differs between "

@@ -45,6 +45,9 @@ class Container(Protocol):
     def check_lost_chunks(self, name: str) -> None:
         """For a variable that is not masked. Fails if a chunk that was written is absent."""
 
+    def has_implicit_fill_value(self, name: str) -> bool:
+        """Whether `_FillValue` may be only a writer's default, which marks no missing label."""
+
 
 @contextlib.contextmanager
 def name_variable(container: Container, name: Hashable) -> Iterator[None]:
@@ -134,9 +137,13 @@ def decode_lazily(container: Container, name: str, decoded: xr.Variable, is_mask
 def find_missing_elements(container: Container, name: str) -> NDArray[np.bool_]:
     """Loads the variable."""
     raw = container.dataset.variables[name].load()
-    is_dimension = raw.dims == (name,)
-    # A dimension coordinate has no missing values, so its range is only a description.
-    masking = Masking() if is_dimension else conventions.describe_masking(raw.dtype, raw.attrs)
+    ignored_keys: list[str] = []
+    if raw.dims == (name,):
+        # A dimension coordinate's range is only a description.
+        ignored_keys += RANGE_ATTRIBUTES
+        ignored_keys += ["_FillValue"] if container.has_implicit_fill_value(name) else []
+    attributes = {key: value for key, value in raw.attrs.items() if key not in ignored_keys}
+    masking = conventions.describe_masking(raw.dtype, attributes)
     if (default := find_default_fill_value(container, raw)) is not None:
         masking = replace(masking, markers=(*masking.markers, default))
     decoded = conventions.decode_values(load_values(raw), masking, raw.attrs, np.dtype(np.float64))

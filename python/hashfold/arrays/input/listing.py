@@ -153,7 +153,7 @@ def select_names(names: Collection[str], pattern: str) -> list[str]:
     return sorted(name for name in matches if matches_hidden or name[0] != ".")
 
 
-def match_local_names(directory: str, pattern: str, is_last: bool) -> list[Match]:
+def match_local_names(directory: str, pattern: str, skips_loops: bool) -> list[Match]:
     matches = []
     for name in (
         select_names(os.listdir(directory or "/"), pattern) if has_magic(pattern) else [pattern]
@@ -164,18 +164,20 @@ def match_local_names(directory: str, pattern: str, is_last: bool) -> list[Match
         except OSError as error:
             if error.errno not in (errno.ENOENT, errno.ELOOP):
                 raise
-            # A broken link stands for a file that is lost, unless a killed write left it.
-            if is_last and os.path.islink(path) and not _native.is_absent_entry(path):
+            if skips_loops and error.errno == errno.ELOOP:
+                continue
+            # A broken link stands for a lost file or directory, unless a killed write left it.
+            if os.path.islink(path) and not _native.is_absent_entry(path):
                 raise
     return matches
 
 
 def match_names(
-    file_system: AbstractFileSystem, directory: str, pattern: str, is_last: bool = True
+    file_system: AbstractFileSystem, directory: str, pattern: str, skips_loops: bool = False
 ) -> list[Match]:
     """Like `glob` in one directory, but with one system call or listing entry for each file."""
     if isinstance(file_system, LocalFileSystem):
-        return match_local_names(directory, pattern, is_last)
+        return match_local_names(directory, pattern, skips_loops)
     if isinstance(file_system, NodeFileSystem):
         entries = file_system.scan_directory(directory, re.split(r"[*?[]", pattern)[0])
         names = select_names(entries, pattern)
@@ -243,11 +245,11 @@ def match_components(
     if pattern == "**":
         yield from match_components(file_system, directory, rest or ["*"])
         is_local = isinstance(file_system, LocalFileSystem)
-        for match in match_names(file_system, directory, "*", is_last=False):
+        for match in match_names(file_system, directory, "*", skips_loops=True):
             if is_searched(match) and not (is_local and is_cycle(match.path)):
                 yield from match_components(file_system, match.path, patterns)
         return
-    for match in match_names(file_system, directory, pattern, is_last=not rest):
+    for match in match_names(file_system, directory, pattern):
         if not rest:
             yield match
         elif is_searched(match):

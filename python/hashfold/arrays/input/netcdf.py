@@ -157,6 +157,9 @@ class Hdf5Container:
         """HDF5 itself fails to read a lost chunk. This refuses values in another file."""
         find_hdf5_dataset(self._hdf5, self._group, name)
 
+    def has_implicit_fill_value(self, name: str) -> bool:
+        return False
+
     def find_unwritten_elements(self, name: str) -> NDArray[np.bool_] | None:
         dataset, raw = (
             find_hdf5_dataset(self._hdf5, self._group, name),
@@ -329,6 +332,9 @@ class ClassicContainer:
 
     def check_lost_chunks(self, name: str) -> None:
         """The format has no chunks."""
+
+    def has_implicit_fill_value(self, name: str) -> bool:
+        return False
 
     def find_unwritten_elements(self, name: str) -> None:
         """The format does not record which were written."""

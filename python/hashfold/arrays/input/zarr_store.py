@@ -310,6 +310,11 @@ class ZarrContainer:
         if listing.ambiguity:
             warnings.warn(listing.ambiguity, stacklevel=2)
 
+    def has_implicit_fill_value(self, name: str) -> bool:
+        """xarray takes format 2's `fill_value` for `_FillValue`, and its default is 0."""
+        array = self._group[name]
+        return bool(array.metadata.zarr_format == 2 and array.fill_value == 0)
+
     def find_unwritten_elements(self, name: str) -> NDArray[np.bool_] | None:
         listing = ChunkListing(self._store, self._group[name])
         raw = self.dataset.variables[name]

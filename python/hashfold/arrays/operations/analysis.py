@@ -20,6 +20,7 @@ from hashfold.arrays.array import (
 from hashfold.arrays.expressions.nodes import Elementwise
 from hashfold.arrays.operations.functions import FLOAT64
 from hashfold.arrays.operations.reductions import reduce_axes
+from hashfold.arrays.times import subtract_times
 from hashfold.errors import InvalidInputError
 
 # A number with about 32 digits: its rounded value, and the error of that rounding.
@@ -90,17 +91,16 @@ def fit_line(offsets: NDArray[np.float64], values: Any) -> tuple[Any, Any]:
 def compute_offsets(coordinate: NDArray[Any]) -> tuple[NDArray[np.float64], int]:
     """Returns the distances from the first label, and how many of their units a slope is per."""
     labels = coordinate[~pd.isnull(coordinate)]
+    if labels.size == 0:
+        return np.full(coordinate.shape, np.nan), 1
     if coordinate.dtype.kind in "iu":
         coordinate, labels = coordinate.astype(object), labels.astype(object)
     elif coordinate.dtype.kind in "biuf":
         coordinate, labels = coordinate.astype(np.float64), labels.astype(np.float64)
-    offsets = coordinate - labels[0] if labels.size else np.full(coordinate.shape, np.nan)
-    if offsets.dtype.kind == "O" and isinstance(offsets[0], datetime.timedelta):
-        offsets = offsets.astype("timedelta64[us]")
-    if offsets.dtype.kind != "m":
-        return offsets.astype(np.float64), 1
-    # Unlike fractions of a day, whole microseconds are exact.
-    return offsets / np.timedelta64(1, "us"), MICROSECONDS_PER_DAY
+    if coordinate.dtype.kind in "Mm" or isinstance(labels[0] - labels[0], datetime.timedelta):
+        # Unlike fractions of a day, whole microseconds are exact.
+        return subtract_times(coordinate, labels[:1]), MICROSECONDS_PER_DAY
+    return (coordinate - labels[0]).astype(np.float64), 1
 
 
 def fit_trend(array: xr.DataArray, dim: Hashable) -> xr.Dataset:

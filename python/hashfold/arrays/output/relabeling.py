@@ -21,6 +21,7 @@ from hashfold.arrays.output.references import (
     find_reference,
     find_renamed_coordinate,
 )
+from hashfold.arrays.times import MICROSECOND, subtract_times
 from hashfold.errors import InvalidInputError
 
 # Of labels that may have passed through `float32`.
@@ -87,8 +88,8 @@ def are_labels_close(stored: xr.Variable, new: xr.Variable, is_index: bool) -> b
 
 def are_times_close(stored: xr.Variable, new: xr.Variable) -> bool:
     """Floating-point times decode with errors that depend on their dtype and reference date."""
-    errors = np.abs(np.ravel(new.values) - np.ravel(stored.values)).astype("m8[ns]")
-    return bool((errors <= MAX_TIME_ROUNDING.to_timedelta64()).all()) or (
+    errors = np.abs(subtract_times(np.ravel(new.values), np.ravel(stored.values)))
+    return bool((errors <= MAX_TIME_ROUNDING / MICROSECOND).all()) or (
         np.dtype(new.encoding.get("dtype")).kind == "f"
         and new.equals(apply_encoding(stored, new.encoding))
     )

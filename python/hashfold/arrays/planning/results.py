@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 
 from hashfold import _native
 from hashfold.arrays.expressions.storage import Coordinates
+from hashfold.arrays.planning.coordinates import decode_coordinates
 from hashfold.graph import StrPath
 
 COMPUTATION_ATTRIBUTE = "hashfold_computation"
@@ -143,7 +144,8 @@ def find_variable_computation(item: xr.DataArray | xr.Dataset, variable: xr.Vari
 def read_result(directory: StrPath) -> xr.DataArray:
     """Reads a variable's result that `hashfold replay -o`, `get` or `run` wrote to `directory`.
 
-    Coordinates of Python objects, such as the times of a model calendar, are text.
+    A result does not record the type of other Python objects than bytes and the times of a model
+    calendar, so such labels are text.
     """
     metadata = json.loads(Path(directory, METADATA_NAME).read_bytes())
     values = np.empty(metadata["shape"], metadata["dtype"])
@@ -158,12 +160,5 @@ def read_result(directory: StrPath) -> xr.DataArray:
 
 
 def label_values(values: Any, metadata: dict[str, Any]) -> xr.DataArray:
-    def decode_coordinate(item: dict[str, Any]) -> xr.Variable:
-        try:
-            labels = np.array(item["values"], item["dtype"])
-        except (TypeError, ValueError):
-            labels = np.array(item["values"])
-        return xr.Variable(item["dims"], labels.reshape(item["shape"]), item["attrs"])
-
-    coords = {name: decode_coordinate(item) for name, item in metadata["coords"].items()}
+    coords = decode_coordinates(metadata["coords"])
     return xr.DataArray(values, coords, metadata["dims"], metadata["name"], metadata["attrs"])
