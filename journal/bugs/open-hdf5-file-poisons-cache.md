@@ -14,14 +14,15 @@ HDF5 shares its metadata cache among the handles with one driver, device and ino
 
 ## Fix
 
-A local file is opened with the `stdio` driver, which h5netcdf and netCDF4 do not use, by one thread at a time. Opening the stream shares nothing
-either, but it ignores a writer's lock, and resolves a link to another file within the same stream. Loaded variables with external or virtual storage
-are now refused like lazy ones, since their values can change without a new version. The cache has a new file name, which discards the wrong entries.
+A local file is opened with HDF5's log driver, without logging, by one thread at a time. Opening the stream shares nothing either, but it ignores a
+writer's lock, and resolves a link to another file within the same stream. The `stdio` driver loses the cause of an error.
+
+Loaded variables with external or virtual storage are now refused like lazy ones, since their values can change without a new version. The cache has a
+new file name, which discards the wrong entries.
 
 ## Cost
 
-The first run after the upgrade reads every file again. A program that itself holds the overwritten file open with `driver="stdio"` still shares its
-metadata.
+The first run after the upgrade reads every file again.
 
 ## Test
 

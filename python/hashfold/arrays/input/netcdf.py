@@ -35,7 +35,10 @@ HDF5_CODECS = {1: "zlib", 3: "fletcher32", 32001: "blosc", 32015: "zstd"}
 HDF5_SHUFFLE_ID = 2
 # By NetCDF-3 type code.
 CLASSIC_DTYPES = {1: ">i1", 2: "S1", 3: ">i2", 4: ">i4", 5: ">f4", 6: ">f8"}
+HDF5_DRIVER = "hashfold"
 
+# Without flags, the log driver reads as the default one does, and logs nothing.
+h5py.register_driver(HDF5_DRIVER, lambda properties: properties.set_fapl_log(b"", 0, 0))
 _local_hdf5_lock = threading.RLock()
 
 
@@ -372,12 +375,12 @@ def open_hdf5(source: str | IO[bytes]) -> Iterator[h5py.File]:
     """Shares no cached metadata with a handle that was opened before the file was overwritten.
 
     HDF5 shares it among the handles with one inode and driver. So a local file gets a driver that
-    h5netcdf and netCDF4 do not use, in one thread at a time. A stream would ignore a writer's lock.
+    other programs do not use, in one thread at a time. A stream would ignore a writer's lock.
     """
     is_local = isinstance(source, str)
     with (
         _local_hdf5_lock if is_local else contextlib.nullcontext(),
-        h5py.File(source, driver="stdio" if is_local else None) as hdf5,
+        h5py.File(source, driver=HDF5_DRIVER if is_local else None) as hdf5,
     ):
         yield hdf5
 
