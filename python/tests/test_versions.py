@@ -442,9 +442,12 @@ def test_series_of_geotiff_files_follows_a_new_sidecar(
     assert hashfold.open_dataset(tmp_path / "*.tif").band_data.min() == -8
 
 
-def test_grib_files_are_compared_for_each_filter(tmp_path: Path) -> None:
+def test_grib_files_are_compared_for_each_filter(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
     import eccodes
 
+    monkeypatch.setattr(versions, "is_version_final", lambda _: True)
     for last_value in (5.0, 9.0):
         with (tmp_path / f"{last_value}.grib2").open("wb") as file:
             for step, value in {0: 0.0, 24: last_value}.items():
