@@ -1,5 +1,6 @@
 """Icechunk transactions and concurrent exports, on a server that enforces conditional writes."""
 
+import contextlib
 import datetime
 import json
 import shutil
@@ -10,6 +11,7 @@ import threading
 import uuid
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from itertools import count
 from pathlib import Path
 from typing import Any
 
@@ -20,6 +22,7 @@ import numpy as np
 import pytest
 import xarray as xr
 import zarr
+from botocore.exceptions import ClientError
 from hashfold.arrays.input import icechunk_session
 from hashfold.arrays.output import export, icechunk_output
 from icechunk.xarray import to_icechunk
@@ -170,6 +173,49 @@ def test_conflicting_writers_give_one_whole_commit_and_one_error(
     (EAGER.isel(time=times) + winner).to_zarr(tmp_path / "expected", **options)
     xr.testing.assert_equal(open_main(repository), xr.open_zarr(tmp_path / "expected"))
     xr.testing.assert_equal(reader, EAGER.isel(time=slice(4)))
+
+
+@pytest.mark.parametrize("options", [{"mode": "w"}, {"region": "auto"}])
+def test_commit_whose_reply_is_lost_succeeds_once(
+    repository: icechunk.Repository,
+    url: str,
+    storage_options: dict[str, Any],
+    lazy: xr.Dataset,
+    monkeypatch: pytest.MonkeyPatch,
+    options: Any,
+) -> None:
+    commit_write(repository, lazy)
+    commit, commit_count = icechunk.Session.commit, len(list(repository.ancestry(branch="main")))
+
+    def commit_and_conflict(session: icechunk.Session, *arguments: Any, **keywords: Any) -> None:
+        repetition = repository.writable_session("main")
+        zarr.open_group(repetition.store).attrs["is_repetition"] = True
+        commit(session, *arguments, **keywords)
+        commit(repetition, "Conflict with the published commit")
+
+    monkeypatch.setattr(icechunk.Session, "commit", commit_and_conflict)
+    (lazy + 1).to_zarr(url, storage_options=storage_options, **options)
+    xr.testing.assert_equal(open_main(repository), EAGER + 1)
+    assert len(list(repository.ancestry(branch="main"))) == commit_count + 1
+
+
+@pytest.mark.parametrize("refusal_count", [1, 1000])
+def test_export_omits_its_condition_only_if_the_server_refuses_a_probe_too(
+    url: str, storage_options: dict[str, Any], monkeypatch: pytest.MonkeyPatch, refusal_count: int
+) -> None:
+    store = zarr.storage.FsspecStore.from_url(url, storage_options)
+    objects, pipe_file, indexes = export.FileSystemObjects(store), store.fs._pipe_file, count()
+
+    async def refuse_condition(path: str, contents: bytes, mode: str = "overwrite") -> Any:
+        if mode == "create" and next(indexes) < refusal_count:
+            raise OSError from ClientError({"Error": {"Code": "InvalidRequest"}}, "PutObject")
+        return await pipe_file(path, contents, mode=mode)
+
+    monkeypatch.setattr(store.fs, "_pipe_file", refuse_condition)
+    key, is_supported = f"{objects.prefix}/file", refusal_count == 1
+    with pytest.raises(OSError, match=r"^$") if is_supported else contextlib.nullcontext():
+        objects.put_if_absent(key, b"contents")
+    assert objects.list_keys(objects.prefix) == ([] if is_supported else [key])
 
 
 DOUBLING_WRITER_SOURCE = """

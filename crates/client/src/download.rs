@@ -78,6 +78,7 @@ impl Client {
                     code: ErrorCode::NotFound,
                     error,
                     hashes: vec![hash],
+                    is_access_denied: false,
                 })
             })
         };

@@ -46,6 +46,11 @@ impl ClientError {
         matches!(self, Self::Unavailable(_) | Self::Overloaded { .. })
     }
 
+    /// Whether a bucket's server does not allow the request with the given credentials.
+    pub(crate) fn is_access_denied(&self) -> bool {
+        matches!(self, Self::Rejected(body) if body.is_access_denied)
+    }
+
     /// The cluster's reason for a refusal.
     pub fn get_code(&self) -> Option<ErrorCode> {
         match self {

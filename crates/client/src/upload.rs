@@ -336,6 +336,7 @@ impl Client {
             code: ErrorCode::UnknownObjects,
             error: format!("unknown hash {hash}: the tenant has no such object"),
             hashes: vec![*hash],
+            is_access_denied: false,
         }))
     }
 

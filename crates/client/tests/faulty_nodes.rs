@@ -37,7 +37,8 @@ fn create_client(endpoints: Vec<String>, retry_timeout: Duration) -> Client {
 
 fn create_error(code: ErrorCode) -> axum::response::Response {
     let status = StatusCode::from_u16(code.get_http_status()).unwrap();
-    let body = ErrorBody { code, error: "refused".into(), hashes: Vec::new() };
+    let body =
+        ErrorBody { code, error: "refused".into(), hashes: Vec::new(), is_access_denied: false };
     (status, [("retry-after", "1")], Json(body)).into_response()
 }
 

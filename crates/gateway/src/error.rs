@@ -25,7 +25,12 @@ pub type Result<T, E = ApiError> = std::result::Result<T, E>;
 
 impl ApiError {
     pub fn new(code: ErrorCode, message: impl ToString) -> Self {
-        let body = ErrorBody { code, error: message.to_string(), hashes: Vec::new() };
+        let body = ErrorBody {
+            code,
+            error: message.to_string(),
+            hashes: Vec::new(),
+            is_access_denied: false,
+        };
         Self { body, retry_after: Duration::from_secs(1) }
     }
 
@@ -50,6 +55,11 @@ impl ApiError {
 
     fn with_hashes(mut self, hashes: &[Hash]) -> Self {
         self.body.hashes = hashes.iter().copied().take(MAX_LISTED_HASH_COUNT).collect();
+        self
+    }
+
+    pub fn with_access_denied(mut self, is_access_denied: bool) -> Self {
+        self.body.is_access_denied = is_access_denied;
         self
     }
 

@@ -9,6 +9,8 @@ use utoipa::ToSchema;
 pub const MAX_BUCKET_BATCH_LENGTH: usize = 1024;
 /// Starts a version that is a time in seconds. An object can change again within that second.
 pub const TIME_VERSION_PREFIX: &str = "time:";
+/// The limit of S3.
+pub const MAX_KEY_BYTES: usize = 1024;
 /// Starts the name of a temporary object, which a node creates beside a key that it replaces.
 pub const PENDING_NAME_PREFIX: &str = ".hashfold-pending-";
 /// How long a lease lasts after the issue of the last token that its client has sent back.

@@ -60,4 +60,7 @@ pub struct ErrorBody {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     #[schema(value_type = Vec<String>)]
     pub hashes: Vec<Hash>,
+    /// With `invalid_input`: a bucket's server does not allow the request with these credentials.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_access_denied: bool,
 }

@@ -73,6 +73,11 @@ pub(super) fn is_claim_key(key: &str) -> bool {
     key.rsplit('/').nth(1) == Some(CLAIM_DIRECTORY)
 }
 
+/// Whether `key` is a temporary object, which is no part of a tree either.
+pub(super) fn is_pending_key(key: &str) -> bool {
+    key.rsplit('/').next().is_some_and(|name| name.starts_with(crate::api::PENDING_NAME_PREFIX))
+}
+
 fn format_claim_key(prefix: &str, name: &str) -> String {
     join_key(prefix, &format!("{CLAIM_DIRECTORY}/{name}"))
 }
@@ -125,6 +130,7 @@ impl Export {
         let (mut is_claimed, mut names) = (false, Vec::new());
         for key in target.list_keys(&start).await? {
             match key.strip_prefix(&claim_start) {
+                _ if is_pending_key(&key) => {}
                 Some(CLAIM_NAME) => {}
                 Some(digest) if digest == self.digest => is_claimed = true,
                 Some(_) => return Err(ExportError::Refused(ExportRefusal::OtherExport)),

@@ -1,11 +1,9 @@
 //! `s3://` URLs in place of local paths. An object is a blob, and a prefix is a tree.
 
-use super::export::{is_claim_key, join_key};
+use super::export::{is_claim_key, is_pending_key, join_key};
 use super::hash_cache::HashCache;
 use super::ingest::{BucketInput, plan_bucket_positions};
-use crate::api::{
-    Bucket, BucketCredentials, BucketObject, BucketPage, ErrorCode, PENDING_NAME_PREFIX,
-};
+use crate::api::{Bucket, BucketCredentials, BucketObject, BucketPage};
 use crate::file_tree::describe_tree;
 use crate::graph_file::GraphFile;
 use crate::{Client, ClientError, HashedPath, Result};
@@ -147,7 +145,7 @@ impl Client {
         match self.list_bucket(bucket, &join_key(&object.key, ""), false).await {
             Ok(page) => Ok(!(page.objects.is_empty() && page.directories.is_empty())),
             // The credentials need not allow a listing.
-            Err(error) if error.get_code() == Some(ErrorCode::InvalidInput) => Ok(false),
+            Err(error) if error.is_access_denied() => Ok(false),
             Err(error) => Err(error),
         }
     }
@@ -174,10 +172,7 @@ impl Client {
             let prefix = join_key(key, "");
             let BucketPage { mut objects, directories, .. } =
                 self.list_bucket(bucket, &prefix, true).await?;
-            let is_pending = |key: &str| {
-                key.rsplit('/').next().is_some_and(|name| name.starts_with(PENDING_NAME_PREFIX))
-            };
-            objects.retain(|object| !is_claim_key(&object.key) && !is_pending(&object.key));
+            objects.retain(|object| !is_claim_key(&object.key) && !is_pending_key(&object.key));
             let markers = directories.into_iter().map(|key| key + "/");
             let markers: Vec<_> = markers.filter(|key| !is_claim_key(key)).collect();
             if objects.is_empty() && markers.is_empty() {

@@ -5,7 +5,7 @@ use super::export::{join_key, list_enclosing_claims};
 use super::{decode_list, paths::split_url};
 use crate::api::{
     Bucket, BucketCreateRequest, BucketDescribeRequest, BucketObject, BucketWrite, ErrorCode,
-    MAX_BUCKET_BATCH_LENGTH, WriteCondition,
+    MAX_BUCKET_BATCH_LENGTH, MAX_KEY_BYTES, WriteCondition,
 };
 use crate::download::{Download, MAX_DOWNLOAD_ENTRY_COUNT};
 use crate::{Client, ClientError, Result};
@@ -31,9 +31,9 @@ fn create_write(key: String, blob: Handle, condition: Option<WriteCondition>) ->
 }
 
 /// For a read, which a writer's credentials need not allow.
-fn ignore_refusal<T>(result: Result<T>) -> Result<Option<T>> {
+fn ignore_denial<T>(result: Result<T>) -> Result<Option<T>> {
     match result {
-        Err(error) if error.get_code() == Some(ErrorCode::InvalidInput) => Ok(None),
+        Err(error) if error.is_access_denied() => Ok(None),
         result => result.map(Some),
     }
 }
@@ -115,11 +115,13 @@ impl Client {
         bucket: &Bucket,
         keys: &[String],
     ) -> Result<Option<String>> {
+        // The claim beside a valid key may exceed the limit, and so cannot exist.
+        let keys = Vec::from_iter(keys.iter().filter(|key| key.len() <= MAX_KEY_BYTES).cloned());
         let mut batches = Vec::from_iter(keys.chunks(MAX_BUCKET_BATCH_LENGTH).rev());
         while let Some(batch) = batches.pop() {
             let request = BucketDescribeRequest { bucket: bucket.clone(), keys: batch.into() };
             let decode = |body: Bytes| decode_list::<Option<BucketObject>>(&body, batch.len());
-            match ignore_refusal(self.call_bucket_route("describe", request, &[], decode).await)? {
+            match ignore_denial(self.call_bucket_route("describe", request, &[], decode).await)? {
                 Some(objects) => {
                     if let Some(object) = objects.into_iter().flatten().find(|o| o.size > 0) {
                         return Ok(Some(object.key));
@@ -197,7 +199,7 @@ impl Client {
             let refusal = ExportError::Refused(ExportRefusal::EnclosingExport(claim));
             return Err(convert_export_error(&url, refusal));
         }
-        let objects = ignore_refusal(self.describe_bucket_objects(bucket, &keys).await)?;
+        let objects = ignore_denial(self.describe_bucket_objects(bucket, &keys).await)?;
         let writes = keys.into_iter().zip(blobs).enumerate().map(|(index, (key, blob))| {
             let object = objects.as_ref().map(|objects| objects[index].as_ref());
             create_write(key, blob, object.map(WriteCondition::from_object))

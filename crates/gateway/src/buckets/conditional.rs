@@ -5,6 +5,7 @@
 
 use super::multipart::MIN_PART_BYTES;
 use super::pending::PendingObject;
+use super::probe::FinalRequest;
 use super::{BACKOFF, MAX_RETRY_COUNT, OpenBucket, convert_metadata, find_refusal};
 use crate::error::{ApiError, Result};
 use bytes::Bytes;
@@ -39,7 +40,8 @@ pub(super) enum WriteRefusal {
     /// Another request for the key interfered. A multipart upload cannot be completed any more.
     Conflict,
     FalseCondition,
-    UnsupportedCondition,
+    /// The server may not implement the condition.
+    BadRequest,
     Permanent,
 }
 
@@ -62,14 +64,14 @@ impl OpenBucket {
             Err(error) => match find_refusal(&error) {
                 Some(refusal) if refusal.is_absence() => None,
                 // The credentials need not allow reading, so only the server can check.
-                Some(_) => {
+                Some(refusal) if refusal.is_denial() => {
                     return Ok(ConditionStatus::Met(match condition {
                         Some(WriteCondition::Absent) => PutMode::Create,
                         Some(WriteCondition::Version(tag)) => create_update(format!("\"{tag}\"")),
                         None => PutMode::Overwrite,
                     }));
                 }
-                None => return Err(self.convert_error(path.as_ref(), error)),
+                _ => return Err(self.convert_error(path.as_ref(), error)),
             },
         };
         let mode = metadata.as_ref().map_or(PutMode::Create, |metadata| {
@@ -154,7 +156,7 @@ impl OpenBucket {
         let payload = PutPayload::from_iter(chunks);
         let payload_bytes = payload.content_length() as u64;
         let (mut upload, mut retry_count) = (None, 0);
-        let (mut sends_condition, mut mismatch_count) = (true, 0);
+        let mut sends_condition = true;
         let (mut pending, mut is_prepared) = (None::<PendingObject>, false);
         loop {
             let mode = match self.check_condition(path, &mut condition).await? {
@@ -200,26 +202,32 @@ impl OpenBucket {
                 }
                 Err(error) => error,
             };
-            let mut is_permanent = false;
+            let (mut is_permanent, mut needs_probe) = (false, false);
             let refusal = find_refusal(&error).map(|refusal| match pending {
                 Some(_) if refusal.is_absence() => WriteRefusal::Conflict,
                 _ => refusal.classify_write(),
             });
-            match (refusal, mode) {
+            match (refusal, &mode) {
                 (None, _) | (Some(WriteRefusal::FalseCondition), PutMode::Create) => {}
                 (Some(WriteRefusal::Conflict), _) => {
                     self.remove_pending_object(pending.take()).await;
                     (upload, is_prepared) = (None, false);
                 }
                 (Some(WriteRefusal::Permanent), _) | (_, PutMode::Overwrite) => is_permanent = true,
-                (Some(WriteRefusal::UnsupportedCondition), _) => sends_condition = false,
-                // Some servers match no ETag, not even the one that they keep reporting.
+                (Some(WriteRefusal::BadRequest), _) => needs_probe = true,
                 (Some(WriteRefusal::FalseCondition), PutMode::Update(_)) => {
                     let current = self.describe_object(path.as_ref()).await?;
                     let actual = WriteCondition::from_object(current.as_ref());
-                    mismatch_count += usize::from(condition == Some(actual));
-                    sends_condition = mismatch_count < 3;
+                    needs_probe = condition == Some(actual);
                 }
+            }
+            if needs_probe {
+                let request = match (&upload, &pending) {
+                    (None, Some(source)) => FinalRequest::Copy(source),
+                    (None, None) => FinalRequest::Put,
+                    (Some(_), _) => FinalRequest::Completion,
+                };
+                sends_condition = !Box::pin(self.refuses_conditions(path, request, &mode)).await?;
             }
             is_prepared &= sends_condition || pending.is_some();
             if is_permanent || retry_count == MAX_RETRY_COUNT {

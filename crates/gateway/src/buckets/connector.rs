@@ -47,6 +47,22 @@ impl Refusal {
         self.status == StatusCode::NOT_FOUND
     }
 
+    /// Whether the credentials do not allow the request.
+    pub fn is_denial(&self) -> bool {
+        matches!(self.status, StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN)
+    }
+
+    /// Whether a repetition would be refused too. A proxy's 400, for example, does not say so.
+    pub fn is_definite(&self) -> bool {
+        self.is_absence()
+            || self.is_denial()
+            || matches!(self.status, StatusCode::METHOD_NOT_ALLOWED | StatusCode::NOT_IMPLEMENTED)
+            || matches!(
+                self.code.as_deref(),
+                Some("InvalidArgument" | "InvalidRequest" | "KeyTooLongError" | "NotImplemented")
+            )
+    }
+
     pub(super) fn classify_write(&self) -> WriteRefusal {
         match (self.status.as_u16(), self.code.as_deref()) {
             // A repeated completion finds no upload if the first one succeeded and lost its reply.
@@ -58,7 +74,7 @@ impl Refusal {
             }
             (501, _)
             | (400, None | Some("InvalidArgument" | "InvalidRequest" | "NotImplemented")) => {
-                WriteRefusal::UnsupportedCondition
+                WriteRefusal::BadRequest
             }
             _ => WriteRefusal::Permanent,
         }

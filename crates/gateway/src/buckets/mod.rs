@@ -12,6 +12,7 @@ mod ingest;
 mod lease;
 mod multipart;
 mod pending;
+mod probe;
 mod socket;
 mod write;
 
@@ -22,10 +23,12 @@ use crate::error::{ApiError, Result};
 use conditional::WriteRefusal;
 use connector::{Connector, Refusal};
 use document::{ListedKey, ListingSummary};
-use hashfold_client::api::{Bucket, BucketObject, BucketPage, ErrorCode, TIME_VERSION_PREFIX};
+use hashfold_client::api::{
+    Bucket, BucketObject, BucketPage, ErrorCode, MAX_KEY_BYTES, TIME_VERSION_PREFIX,
+};
 use hashfold_model::{Map, TenantId};
 use lease::{LeaseTable, WriteDeadline};
-use object_store::aws::{AmazonS3, AmazonS3Builder, AwsCredential};
+use object_store::aws::{AmazonS3, AmazonS3Builder, AwsCredential, Checksum};
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
 use object_store::{
@@ -55,8 +58,6 @@ const BACKOFF: BackoffConfig = BackoffConfig {
 };
 /// A retry has the signature of the first attempt, which a server may refuse after five minutes.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(180);
-/// The limit of S3.
-const MAX_KEY_BYTES: usize = 1024;
 const MAX_TOKEN_BYTES: usize = 8192;
 
 pub struct BucketService {
@@ -154,6 +155,8 @@ impl BucketService {
             .with_credentials(Arc::new(StaticCredentialProvider::new(credential)))
             .with_skip_signature(is_anonymous)
             .with_disable_bulk_delete(true)
+            // A bucket with Object Lock refuses a write without a checksum. The signature needs this one.
+            .with_checksum_algorithm(Checksum::SHA256)
             .with_http_connector(connector.clone())
             .with_retry(RetryConfig { max_retries: 0, ..retries.clone() });
         let build_store =
@@ -246,7 +249,8 @@ impl OpenBucket {
                 (ErrorCode::Unavailable, format!("the bucket's server failed: {cause}"))
             }
         };
-        ApiError::new(code, format!("{url}: {cause}"))
+        let is_access_denied = find_refusal(&error).is_some_and(Refusal::is_denial);
+        ApiError::new(code, format!("{url}: {cause}")).with_access_denied(is_access_denied)
     }
 
     fn create_change_error(&self, object: &BucketObject) -> ApiError {

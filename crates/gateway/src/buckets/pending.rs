@@ -24,13 +24,15 @@ const UPLOAD_SUFFIX: &str = ".upload";
 pub(super) struct ServerFeatures {
     ignores_conditions: OnceCell<bool>,
     supports_copies: OnceCell<bool>,
+    /// For each kind of request and of condition.
+    pub refuses_conditions: [[OnceCell<bool>; 2]; 3],
 }
 
 /// Dropping it deletes the object.
 pub(super) struct PendingObject {
     /// `None` if no deletion is needed.
     store: Option<AmazonS3>,
-    path: Path,
+    pub path: Path,
 }
 
 impl Drop for PendingObject {
@@ -51,7 +53,7 @@ fn format_pending_prefix(path: &Path) -> String {
 
 impl OpenBucket {
     /// Makes no request.
-    fn name_pending_object(&self, path: &Path, suffix: &str) -> PendingObject {
+    pub(super) fn name_pending_object(&self, path: &Path, suffix: &str) -> PendingObject {
         let key = format!("{}{:016x}{suffix}", format_pending_prefix(path), rand::random::<u64>());
         let path = Path::parse(key).expect("the directory is that of a valid path");
         PendingObject { store: Some(self.cleanup_store.clone()), path }
@@ -65,10 +67,10 @@ impl OpenBucket {
         }
     }
 
-    /// `None` is a refusal: the object is absent, or the credentials do not allow the request.
+    /// `None` means that the object is absent, or that the request is not allowed or not implemented.
     fn ignore_refusal<T>(&self, path: &Path, result: object_store::Result<T>) -> Result<Option<T>> {
         match result {
-            Err(error) if find_refusal(&error).is_some() => Ok(None),
+            Err(error) if find_refusal(&error).is_some_and(Refusal::is_definite) => Ok(None),
             result => result.map(Some).map_err(|error| self.convert_error(path.as_ref(), error)),
         }
     }
@@ -82,7 +84,7 @@ impl OpenBucket {
             let result = self.store.put_opts(&probe.path, PutPayload::new(), options).await;
             if let Some(refusal) = result.as_ref().err().and_then(find_refusal) {
                 probe.store = None;
-                return Ok(refusal.classify_write() == WriteRefusal::UnsupportedCondition);
+                return Ok(refusal.classify_write() == WriteRefusal::BadRequest);
             }
             result.map_err(|error| self.convert_error(path.as_ref(), error))?;
             self.remove_pending_object(Some(probe)).await;

@@ -344,6 +344,53 @@ fn a_put_names_the_version_that_it_replaces_if_the_server_allows_that() {
 
 #[test]
 #[ignore = "needs rclone 1.65 or later"]
+fn a_write_keeps_its_condition_after_its_own_refusals_and_has_a_checksum() {
+    let fixture = Fixture::start();
+    let is_final = |head: &str| {
+        head.starts_with("PUT /data/result ") || is_completion(head) && head.contains("/result?")
+    };
+    let (proxy_error, mismatch) = ("400 Bad Request", "412 Precondition Failed");
+    let cases = [(9, proxy_error), (9, proxy_error), (9, mismatch), (9 << 20, proxy_error)];
+    for (seed, (size, status)) in (0..).zip(cases) {
+        let mut statuses = vec![status; 3];
+        fixture.server.inject_faults(move |head| {
+            create_response(is_final(head).then(|| statuses.pop())??, "")
+        });
+        let contents = generate_bytes(size, seed);
+        let arguments = ["get", &put_contents(&fixture, &contents), "-o", "s3://data/result"];
+        fixture.run_command(&arguments).expect_status(0);
+        assert!(fixture.storage.read_file("root/data/result") == contents);
+        let heads = fixture.server.take_requests();
+        let condition = if seed == 0 { "if-none-match: *" } else { "if-match: \"" };
+        let conditions =
+            heads.iter().filter(|head| is_final(head)).map(|head| head.contains(condition));
+        assert_eq!(conditions.collect::<Vec<_>>(), [true; 4], "{status}");
+        for head in heads.iter().filter(|head| head.starts_with("PUT")) {
+            assert!(head.contains("x-amz-checksum-sha256: ") || head.contains("x-amz-copy-source"));
+        }
+    }
+}
+
+#[test]
+#[ignore = "needs rclone 1.65 or later"]
+fn a_server_that_refuses_every_condition_takes_an_export_that_no_failed_read_exposes() {
+    let fixture = Fixture::start();
+    fixture.cluster.workspace.write_file("tree/chunk", "exported");
+    let tree_hash = fixture.put_path("tree");
+    fixture.server.inject_faults(|head| {
+        create_response("501 Not Implemented", "").filter(|_| head.contains("if-none-match"))
+    });
+    fixture.run_command(&["get", &tree_hash, "-o", "s3://data/out"]).expect_status(0);
+    fixture.server.inject_faults(|head| {
+        create_response("400 Bad Request", "").filter(|_| head.contains("/.hashfold-export/"))
+    });
+    let arguments = ["get", &put_contents(&fixture, "other"), "-o", "s3://data/out/chunk"];
+    fixture.run_command(&arguments).expect_invalid_input(&["400"]);
+    assert_eq!(fixture.put_path("s3://data/out"), tree_hash);
+}
+
+#[test]
+#[ignore = "needs rclone 1.65 or later"]
 fn a_small_object_that_changes_during_its_response_is_refused() {
     let fixture = Fixture::start();
     let path = fixture.storage.get_path("root/data/small");

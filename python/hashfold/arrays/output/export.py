@@ -7,6 +7,8 @@ take that tree, and in which order its files are written. This module only sends
 import contextlib
 import hashlib
 import json
+import posixpath
+import uuid
 from collections.abc import Mapping, Sequence
 from typing import Any
 
@@ -37,12 +39,17 @@ Icechunk repository:
     hashfold.open_dataset({url!r}).to_zarr(session.store)  # once, to copy an existing store
     dataset.to_zarr(session.store, ...)
     session.commit("Describe the change")"""
-# The codes with which a server refuses a conditional write that it does not implement.
+# The codes with which a server may refuse a conditional write that it does not implement.
 UNSUPPORTED_CONDITION_CODES = ("InvalidArgument", "InvalidRequest", "NotImplemented", "501")
 
 
 def create_refusal(url: str, cause: str) -> ExistingStoreError:
     return ExistingStoreError(f"cannot write {url}: {cause}. {UPDATE_ADVICE.format(url=url)}")
+
+
+def get_error_code(error: OSError) -> str | None:
+    code: str | None = getattr(error.__cause__, "response", {}).get("Error", {}).get("Code")
+    return code
 
 
 def decode_chunk(array: Any, contents: bytes) -> bytes:
@@ -81,6 +88,7 @@ class FileSystemObjects(StoreObjects):
     def __init__(self, store: FsspecStore) -> None:
         super().__init__(store)
         self.root, _, self.prefix = store.fs._strip_protocol(store.path).rstrip("/").partition("/")
+        self._has_refused_probe = False
 
     def list_keys(self, prefix: str) -> list[str]:
         self.store.fs.invalidate_cache()
@@ -100,16 +108,35 @@ class FileSystemObjects(StoreObjects):
             return bytes(sync(self.store.fs._cat_file(f"{self.root}/{key}")))
         return None
 
+    def _refuses_conditions(self, key: str) -> bool:
+        """Whether the server refuses to create an unused key beside `key` only with a condition."""
+        if self._has_refused_probe:
+            return True
+        name = f"{_native.PENDING_NAME_PREFIX}{uuid.uuid4().hex}"
+        path = posixpath.join(self.root, posixpath.dirname(key), name)
+        try:
+            sync(self.store.fs._pipe_file(path, b"probe", mode="create"))
+        except OSError as error:
+            if get_error_code(error) not in UNSUPPORTED_CONDITION_CODES:
+                raise
+            sync(self.store.fs._pipe_file(path, b"probe"))
+            self._has_refused_probe = True
+        finally:
+            # The credentials need not allow a deletion.
+            with contextlib.suppress(OSError):
+                sync(self.store.fs._rm_file(path))
+        return self._has_refused_probe
+
     def put_if_absent(self, key: str, contents: bytes) -> bool:
         try:
             sync(self.store.fs._pipe_file(f"{self.root}/{key}", contents, mode="create"))
         except OSError as error:
-            code = getattr(error.__cause__, "response", {}).get("Error", {}).get("Code")
+            code = get_error_code(error)
             if isinstance(error, FileExistsError) or code in ("PreconditionFailed", "412"):
                 return False
             if code == "ConditionalRequestConflict":
                 raise UnavailableError(f"another request interfered with {key!r}") from error
-            if code not in UNSUPPORTED_CONDITION_CODES:
+            if code not in UNSUPPORTED_CONDITION_CODES or not self._refuses_conditions(key):
                 raise
             if self.has_contents(key):
                 return False

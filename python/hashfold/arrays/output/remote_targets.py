@@ -1,6 +1,8 @@
 """Writes to Zarr stores that other machines share: by an Icechunk transaction, or by an export."""
 
 import contextlib
+import itertools
+import uuid
 from collections.abc import Callable, Mapping
 from typing import Any, NamedTuple
 
@@ -28,6 +30,8 @@ LOCAL_OBJECT_STORES = ("LocalStore", "MemoryStore")
 # Options of an s3fs instance that change none of its requests.
 INSTANCE_OPTIONS = {"asynchronous", "skip_instance_cache", "use_listings_cache"}
 MAX_REGION_ATTEMPT_COUNT = 8
+# In a commit's metadata.
+WRITE_ID_KEY = "hashfold_write_id"
 
 
 class ZarrCall(NamedTuple):
@@ -94,6 +98,18 @@ def write_session(call: ZarrCall, location: StorePath) -> Any:
     return write_once(holds_lock=True)
 
 
+def commit_session(repository: Any, session: Any, solver: Any) -> None:
+    """After a lost reply, Icechunk repeats its request, which conflicts with its own commit."""
+    base_id, write_id = session.snapshot_id, uuid.uuid4().hex
+    try:
+        session.commit("Write a dataset", {WRITE_ID_KEY: write_id}, rebase_with=solver)
+    except Exception:
+        snapshots = repository.ancestry(branch="main")
+        later_snapshots = itertools.takewhile(lambda item: item.id != base_id, snapshots)
+        if not any(item.metadata.get(WRITE_ID_KEY) == write_id for item in later_snapshots):
+            raise
+
+
 def commit_to_repository(call: ZarrCall, repository: Any, url: str) -> Any:
     import icechunk
 
@@ -105,7 +121,7 @@ def commit_to_repository(call: ZarrCall, repository: Any, url: str) -> Any:
         with contextlib.suppress(icechunk.ConflictError, icechunk.RebaseFailedError):
             if session.has_uncommitted_changes:
                 solver = icechunk.ConflictDetector() if is_region else None
-                session.commit("Write a dataset", rebase_with=solver)
+                commit_session(repository, session, solver)
             return result
     raise ConcurrentWriteError(
         f"another writer committed to {url} during this write, which changed nothing; open the "
