@@ -44,7 +44,8 @@ Seconds for files of 1 kB, three runs each, on an ext4 disk on which builds were
 | 1,000 | 0.19, 0.18, 0.29 | 0.10, 0.15, 0.25 |
 | 10,000 | 2.23, 1.91, 2.24 | 0.22, 0.29, 1.43 |
 
-`syncfs` also waits for other programs' dirty pages, as in the first run. So it is used only above 1,024 paths.
+`syncfs` also waits for other programs' dirty pages, as in the first run. So it is used only above 1,024 paths, and
+[only where it is known to work](bugs/fuse-output-is-not-synced.md).
 
 ## Overlapping readers
 

@@ -24,7 +24,9 @@ def commit_blobs(directory: Path, blobs: Mapping[str, bytes]) -> None:
         with contextlib.closing(_native.lock_output(directory)):
             # One rename publishes a new directory.
             replaced_paths = [] if directory.exists() else [staged_path]
-            retired_entries = _native.commit_outputs([(staged_path, directory)], replaced_paths, [])
+            retired_entries = _native.commit_outputs(
+                [(staged_path, directory)], replaced_paths, [], {}
+            )
         retired_entries.close()
 
 

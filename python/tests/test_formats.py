@@ -2,7 +2,6 @@
 
 import itertools
 import mmap
-import os
 import time
 from pathlib import Path
 from typing import Any
@@ -16,6 +15,7 @@ import numpy as np
 import pytest
 import xarray as xr
 import zarr
+from hashfold import _native
 from hashfold.arrays.input import netcdf
 from hashfold.arrays.input.listing import find_local_entry
 from hashfold.arrays.input.versions import is_version_final
@@ -112,7 +112,7 @@ def test_unreadable_chunk_directory_is_an_error(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     write_zarr(tmp_path, 3, create_field())
-    scan_directory = os.scandir
+    scan_directory = _native.list_output_names
 
     # File modes do not restrict root.
     def scan_readable_directory(path: Any) -> Any:
@@ -120,7 +120,7 @@ def test_unreadable_chunk_directory_is_an_error(
             raise PermissionError(path)
         return scan_directory(path)
 
-    monkeypatch.setattr(os, "scandir", scan_readable_directory)
+    monkeypatch.setattr(_native, "list_output_names", scan_readable_directory)
     with pytest.raises(PermissionError, match="field/c/3"):
         hashfold.open_dataset(tmp_path)
 

@@ -1,10 +1,12 @@
 """Each local write is one call of the commit routine, whose own tests stop it at every step."""
 
+import contextvars
 import io
 import itertools
 import json
 import mmap
 import os
+import struct
 import subprocess
 import sys
 import tempfile
@@ -87,6 +89,96 @@ def test_pattern_omits_a_file_that_a_killed_write_did_not_add(
     xr.save_mfdataset([lazy.isel(time=[index]) for index in (0, 1)], paths)
     assert hashfold.open_dataset(tmp_path / "*.nc").sizes["time"] == 2
     assert sorted(path.resolve() for path in tmp_path.iterdir()) == paths
+
+
+def test_no_reader_lists_the_journal_of_a_killed_write(tmp_path: Path) -> None:
+    SERIES.to_zarr(store := tmp_path / "store")
+    (member := tmp_path / "members/first").mkdir(parents=True)
+    SERIES.to_netcdf(member / "tas.nc")
+    expected_hash = hashfold.store_dataset(store)
+    for parent in (store, member.parent):
+        (journal := parent / "hashfold-commit-killed").mkdir()
+        (journal / "paths.json").write_text('["../first"]')
+        (journal / "new/0").mkdir(parents=True)
+        (SERIES + 1).to_netcdf(journal / "new/0/tas.nc")
+    members = hashfold.open_dataset(tmp_path / "members/**/tas.nc", concat_dim="member")
+    assert members.sizes["member"] == 1
+    assert hashfold.store_dataset(store) == expected_hash
+
+
+@pytest.mark.parametrize("is_added", [False, True])
+def test_store_that_changes_during_its_upload_is_refused(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_added: bool
+) -> None:
+    SERIES.to_zarr(store := tmp_path / "store")
+
+    def change_store(files: Any, *_: Any, **__: Any) -> Any:
+        """The tenant has every file, so none is read."""
+        hashes = hashfold.client.get_default_client().put_paths(file.path for file in files)
+        (store / ("added" if is_added else "zarr.json")).write_text("{}")
+        return dict(zip(files, hashes, strict=True))
+
+    monkeypatch.setattr("hashfold.arrays.input.remote.find_stored_hashes", change_store)
+    with pytest.raises(hashfold.HashfoldError, match="changed"):
+        hashfold.store_dataset(store)
+
+
+def write_after_checks(monkeypatch: pytest.MonkeyPatch, write_output: Callable[[], Any]) -> None:
+    commit_outputs = _native.commit_outputs
+
+    def write_and_commit(*args: Any) -> Any:
+        monkeypatch.setattr(_native, "commit_outputs", commit_outputs)
+        contextvars.Context().run(write_output)
+        return commit_outputs(*args)
+
+    monkeypatch.setattr(_native, "commit_outputs", write_and_commit)
+
+
+@pytest.mark.parametrize("zarr_format", [2, 3])
+def test_append_of_another_program_during_the_commit_is_kept(
+    lazy: xr.Dataset, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, zarr_format: int
+) -> None:
+    path = tmp_path / "output"
+    SERIES.isel(time=slice(3)).to_zarr(path, encoding=CHUNK_ENCODING, zarr_format=zarr_format)
+    write_after_checks(monkeypatch, lambda: SERIES.isel(time=[3]).to_zarr(path, append_dim="time"))
+    with pytest.raises(hashfold.ConcurrentWriteError):
+        lazy.isel(time=[4]).to_zarr(path, append_dim="time")
+    xr.testing.assert_equal(load_store(path), SERIES.isel(time=slice(4)))
+
+
+def test_region_of_another_program_in_the_same_chunk_during_the_commit_is_kept(
+    lazy: xr.Dataset, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    path = tmp_path / "output"
+    (SERIES.isel(time=[0, 1]) * 0 + 1).to_zarr(path, encoding=CHUNK_ENCODING)
+    write_after_checks(monkeypatch, lambda: SERIES.isel(time=[0]).to_zarr(path, region="auto"))
+    lazy.isel(time=[1]).to_zarr(path, region="auto")
+    xr.testing.assert_equal(load_store(path), SERIES.isel(time=[0, 1]))
+
+
+@pytest.mark.parametrize("mode", ["a", "w"])
+def test_file_that_another_program_creates_during_the_commit_is_kept(
+    lazy: xr.Dataset, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, mode: Any
+) -> None:
+    path = tmp_path / "output.nc"
+    write_after_checks(monkeypatch, lambda: path.write_text("other"))
+    with pytest.raises(hashfold.ConcurrentWriteError):
+        lazy.to_netcdf(path, mode=mode)
+    assert path.read_text() == "other"
+
+
+def test_each_new_file_inherits_the_acl_of_its_own_directory(
+    lazy: xr.Dataset, tmp_path: Path
+) -> None:
+    paths = [tmp_path / "shared/tas.nc", tmp_path / "private/tas.nc"]
+    for path, bits in zip(paths, (4, 0), strict=True):
+        path.parent.mkdir()
+        # Of the owner, the group and the others.
+        entries = [struct.pack("<HHi", *entry, -1) for entry in ((1, 7), (4, bits), (32, bits))]
+        acl = struct.pack("<I", 2) + b"".join(entries)
+        os.setxattr(path.parent, "system.posix_acl_default", acl)
+    xr.save_mfdataset([lazy] * 2, paths)
+    assert [path.stat().st_mode & 0o777 for path in paths] == [0o644, 0o600]
 
 
 def test_linked_store_and_linked_array_are_written_through(

@@ -82,7 +82,7 @@ def test_failed_listing_is_an_error(
         return list_directory
 
     with pytest.MonkeyPatch.context() as patch:
-        for owner, name in ((os, "listdir"), (os, "scandir"), (MemoryFileSystem, "ls")):
+        for owner, name in ((_native, "list_output_names"), (MemoryFileSystem, "ls")):
             patch.setattr(owner, name, wrap_function(getattr(owner, name)))
         with pytest.raises(error_type, match="injected failure"):
             hashfold.open_dataset(f"{url}/{pattern}")

@@ -1,6 +1,6 @@
 //! Hashes local files and directories, in parallel and with memory independent of file sizes.
 
-use crate::commit::{is_absent_entry, is_internal_entry};
+use crate::commit::list_output_names;
 use crate::file_hashes::FileHashCache;
 use crate::{ClientError, Result};
 use blake3::hazmat::{self, ChainingValue, HasherExt, Mode};
@@ -27,13 +27,19 @@ pub enum Source {
     Memory(Bytes),
 }
 
-/// A file's size and modification time.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct FileVersion(u64, i64, i64);
+/// It lacks the change time, which a commit's hard links alter.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct FileVersion {
+    pub inode: u64,
+    pub size_bytes: u64,
+    /// In seconds and nanoseconds.
+    pub modified: (i64, i64),
+}
 
 impl From<&Metadata> for FileVersion {
     fn from(metadata: &Metadata) -> Self {
-        Self(metadata.len(), metadata.mtime(), metadata.mtime_nsec())
+        let modified = (metadata.mtime(), metadata.mtime_nsec());
+        Self { inode: metadata.ino(), size_bytes: metadata.len(), modified }
     }
 }
 
@@ -41,9 +47,16 @@ impl Source {
     /// The hash does not reveal an append, or a change to bytes that were already sent. It blocks.
     pub(crate) fn check_version(&self) -> Result<()> {
         let Self::File(path, version) = self else { return Ok(()) };
+        version.check_file(path).map(drop)
+    }
+}
+
+impl FileVersion {
+    /// Returns the current inode number. It may differ, since FUSE and SMB can renumber a file.
+    fn check_file(self, path: &Path) -> Result<u64> {
         let metadata = fs::metadata(path).map_err(|error| ClientError::from_path(path, error))?;
-        let is_unchanged = FileVersion::from(&metadata) == *version;
-        is_unchanged.then_some(()).ok_or_else(|| ClientError::from_changed_file(path))
+        let is_unchanged = Self::from(&metadata) == Self { inode: metadata.ino(), ..self };
+        is_unchanged.then_some(metadata.ino()).ok_or_else(|| ClientError::from_changed_file(path))
     }
 }
 
@@ -73,6 +86,7 @@ pub struct HashedPath {
 
 /// Hashes each of `paths`, following symbolic links. It blocks, and calls `on_hashed` with byte
 /// counts from any thread. An unchanged file may have a cached hash, and is then not read.
+/// A path fails unless it still has the hashed contents once all paths are hashed.
 pub fn hash_paths(paths: &[PathBuf], on_hashed: &(dyn Fn(u64) + Sync)) -> Vec<Result<HashedPath>> {
     hash_paths_with_cache(paths, FileHashCache::open_default(), on_hashed)
 }
@@ -84,8 +98,43 @@ pub(crate) fn hash_paths_with_cache(
 ) -> Vec<Result<HashedPath>> {
     let context = HashingContext { cache, on_hashed };
     let results = map_items(paths, |path| hash_path(path, None, &context));
+    let check_result = |result: &Result<Snapshot>| {
+        result.as_ref().map_or(Ok(()), |snapshot| snapshot.check_entries(&context))
+    };
+    let checks = map_items(&results, check_result);
     context.cache.save_shards();
     results
+        .into_iter()
+        .zip(checks)
+        .map(|(result, check)| check.and(result).map(|item| item.hashed))
+        .collect()
+}
+
+struct Snapshot {
+    hashed: HashedPath,
+    /// Each directory, with the names that it had.
+    listings: Vec<(PathBuf, Vec<String>)>,
+}
+
+impl Snapshot {
+    /// Entries are opened by path, so a replaced directory gives files of both of its versions.
+    /// The upload would not reveal that, because it reads no file whose hash the tenant has.
+    fn check_entries(&self, context: &HashingContext<'_>) -> Result<()> {
+        let check_listing = |(path, names): &(PathBuf, Vec<String>)| {
+            let message = "the directory changed during the upload";
+            (list_names(path)? == *names)
+                .then_some(())
+                .ok_or_else(|| ClientError::from_path(path, message))
+        };
+        let check_object = |object: &LocalObject| {
+            let Source::File(path, version) = &object.source else { return Ok(()) };
+            let is_unchanged = version.check_file(path)? == version.inode
+                || hash_path(path, None, context)?.hashed.handle == object.handle;
+            is_unchanged.then_some(()).ok_or_else(|| ClientError::from_changed_file(path))
+        };
+        map_items(&self.listings, check_listing).into_iter().collect::<Result<()>>()?;
+        map_items(&self.hashed.objects, check_object).into_iter().collect()
+    }
 }
 
 struct HashingContext<'a> {
@@ -109,7 +158,7 @@ fn hash_path(
     path: &Path,
     parent: Option<&Ancestor<'_>>,
     context: &HashingContext<'_>,
-) -> Result<HashedPath> {
+) -> Result<Snapshot> {
     let metadata = fs::metadata(path).map_err(|error| ClientError::from_path(path, error))?;
     if metadata.is_dir() {
         let directory = Ancestor { device_and_inode: (metadata.dev(), metadata.ino()), parent };
@@ -126,7 +175,7 @@ fn hash_path(
         source: Source::File(path.into(), (&metadata).into()),
         consumer: None,
     };
-    Ok(HashedPath { handle, objects: vec![object] })
+    Ok(Snapshot { hashed: HashedPath { handle, objects: vec![object] }, listings: Vec::new() })
 }
 
 /// An early end of file means that the file changed since its size was read.
@@ -141,7 +190,7 @@ fn hash_directory(
     path: &Path,
     directory: &Ancestor<'_>,
     context: &HashingContext<'_>,
-) -> Result<HashedPath> {
+) -> Result<Snapshot> {
     let ancestors = std::iter::successors(directory.parent, |ancestor| ancestor.parent);
     if ancestors.clone().any(|ancestor| ancestor.device_and_inode == directory.device_and_inode) {
         let message = "symbolic link loop: the directory contains itself";
@@ -154,33 +203,27 @@ fn hash_directory(
     let names = list_names(path)?;
     let children = map_items(&names, |name| hash_path(&path.join(name), Some(directory), context));
     let (mut entries, mut objects) = (Vec::with_capacity(names.len()), Vec::new());
+    let mut listings = vec![(path.into(), names.clone())];
     for (name, child) in names.into_iter().zip(children) {
         let child = child?;
-        entries.push(TreeEntry { name, handle: child.handle });
-        objects.extend(child.objects);
+        entries.push(TreeEntry { name, handle: child.hashed.handle });
+        objects.extend(child.hashed.objects);
+        listings.extend(child.listings);
     }
     let tree = Tree::new(entries).map_err(|error| ClientError::from_path(path, error))?;
     let object = Object::from_tree(&tree);
     let handle = object.handle();
     objects.push(object.into());
-    Ok(HashedPath { handle, objects })
+    Ok(Snapshot { hashed: HashedPath { handle, objects }, listings })
 }
 
 fn list_names(path: &Path) -> Result<Vec<String>> {
-    let mut names = Vec::new();
-    for entry in fs::read_dir(path).map_err(|error| ClientError::from_path(path, error))? {
-        let entry = entry.map_err(|error| ClientError::from_path(path, error))?;
-        let (name, is_link) =
-            (entry.file_name(), entry.file_type().is_ok_and(|kind| kind.is_symlink()));
-        if is_internal_entry(&entry.path()) || is_link && is_absent_entry(&entry.path()) {
-            continue;
-        }
-        names.push(name.into_string().map_err(|name| {
+    let decode_name = |name: std::ffi::OsString| {
+        name.into_string().map_err(|name| {
             ClientError::from_path(path, format!("the entry name {name:?} is not UTF-8"))
-        })?);
-    }
-    names.sort_unstable();
-    Ok(names)
+        })
+    };
+    list_output_names(path)?.into_iter().map(decode_name).collect()
 }
 
 /// Also returns the metadata of the version that has the hash.
@@ -251,5 +294,52 @@ impl RangeHasher<'_> {
         }
         let (left, right) = self.hash_children(offset, length)?;
         Ok(hazmat::merge_subtrees_non_root(&left, &right, Mode::Hash))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Hashes `names` in a directory that `change_directory` changes after the first file.
+    fn hash_during_change(names: &[&str], change_directory: impl Fn(&Path) + Sync) -> Result<()> {
+        let directory = tempfile::tempdir().unwrap();
+        ["a", "b"].iter().for_each(|name| replace_file(&directory.path().join(name), "old"));
+        let paths = Vec::from_iter(names.iter().map(|name| directory.path().join(name)));
+        let once = std::sync::Once::new();
+        let on_hashed = |_| once.call_once(|| change_directory(directory.path()));
+        hash_paths(&paths, &on_hashed).into_iter().try_for_each(|result| result.map(drop))
+    }
+
+    /// All versions have one modification time, as after the extraction of an archive.
+    fn replace_file(path: &Path, contents: &str) {
+        let staged_path = path.with_extension("staged");
+        fs::write(&staged_path, contents).unwrap();
+        File::open(&staged_path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+        fs::rename(staged_path, path).unwrap();
+    }
+
+    #[test]
+    fn files_of_two_versions_are_refused() {
+        for names in [&[""][..], &["a", "b"]] {
+            let replace_files = |contents| {
+                hash_during_change(names, |directory| {
+                    ["a", "b"]
+                        .iter()
+                        .for_each(|name| replace_file(&directory.join(name), contents));
+                })
+            };
+            for contents in ["new", "longer"] {
+                let error = replace_files(contents).unwrap_err().to_string();
+                assert!(error.ends_with("a: the file changed during the upload"), "{error}");
+            }
+            replace_files("old").unwrap();
+        }
+    }
+
+    #[test]
+    fn a_directory_that_gains_an_entry_is_refused() {
+        let result = hash_during_change(&[""], |directory| replace_file(&directory.join("c"), ""));
+        assert!(result.unwrap_err().to_string().ends_with("directory changed during the upload"));
     }
 }

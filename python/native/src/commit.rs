@@ -1,13 +1,24 @@
-//! Bindings to the commit routine of local outputs. Its errors become `OSError`.
+//! Bindings to the commit routine of local outputs. Its system errors become `OSError`.
 
-use hashfold_client::commit::{self, Commit, CommitError, MergePolicy};
+use hashfold_client::FileVersion;
+use hashfold_client::commit::{self, Commit, CommitError, MergePolicy, Preconditions};
 use pyo3::exceptions::PyOSError;
 use pyo3::prelude::*;
+use std::collections::HashMap;
+use std::ffi::OsString;
 use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::sync::Mutex;
 
+pyo3::import_exception!(hashfold.errors, ConcurrentWriteError);
+
+/// The fields of a [`FileVersion`].
+type VersionTuple = (u64, u64, (i64, i64));
+
 fn convert_error(error: CommitError) -> PyErr {
+    if error.is_concurrent_change() {
+        return ConcurrentWriteError::new_err(error.to_string());
+    }
     match error.cause.raw_os_error() {
         Some(number) => {
             PyOSError::new_err((number, error.cause.to_string(), error.path.into_os_string()))
@@ -73,9 +84,14 @@ fn commit_outputs(
     outputs: Vec<(PathBuf, PathBuf)>,
     replaced_paths: Vec<PathBuf>,
     metadata_paths: Vec<PathBuf>,
+    expected_versions: HashMap<PathBuf, Option<VersionTuple>>,
 ) -> PyResult<Guard> {
     let policies = replaced_paths.into_iter().map(|path| (path, MergePolicy::Remove)).collect();
-    let commit = Commit { outputs, policies, metadata_paths };
+    let convert_tuple = |(inode, size_bytes, modified)| FileVersion { inode, size_bytes, modified };
+    let versions =
+        expected_versions.into_iter().map(|(path, item)| (path, item.map(convert_tuple)));
+    let preconditions = Preconditions(versions.collect());
+    let commit = Commit { outputs, policies, metadata_paths, preconditions };
     python.detach(|| commit.publish()).map(Guard::new).map_err(convert_error)
 }
 
@@ -90,6 +106,11 @@ fn resolve_output(python: Python<'_>, path: PathBuf) -> PyResult<PathBuf> {
 }
 
 #[pyfunction]
+fn list_output_names(python: Python<'_>, directory: PathBuf) -> PyResult<Vec<OsString>> {
+    python.detach(|| commit::list_output_names(&directory)).map_err(convert_error)
+}
+
+#[pyfunction]
 fn is_absent_entry(path: PathBuf) -> bool {
     commit::is_absent_entry(&path)
 }
@@ -100,6 +121,7 @@ pub fn add_bindings(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(create_staging_directory, module)?)?;
     module.add_function(wrap_pyfunction!(is_absent_entry, module)?)?;
     module.add_function(wrap_pyfunction!(link_tree, module)?)?;
+    module.add_function(wrap_pyfunction!(list_output_names, module)?)?;
     module.add_function(wrap_pyfunction!(lock_output, module)?)?;
     module.add_function(wrap_pyfunction!(resolve_output, module)?)
 }

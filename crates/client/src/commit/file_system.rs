@@ -1,7 +1,7 @@
 //! The file system operations of a commit. Their errors name the path.
 
-use super::{Result, WithPath};
-use hashfold_model::Set;
+use super::{CommitError, Result, WithPath};
+use hashfold_model::{Map, Set};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use rustix::fs::{AtFlags, CWD, RenameFlags, StatxFlags};
@@ -16,6 +16,10 @@ use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 const THREAD_COUNT: usize = 16;
 /// Above this, one `syncfs` is faster, although it also writes other programs' data.
 const MAX_FSYNC_COUNT: usize = 1024;
+/// ext4, XFS and Btrfs. On others, such as FUSE, `syncfs` can succeed without writing anything.
+const SYNCFS_TYPES: [u32; 3] = [0xef53, 0x5846_5342, 0x9123_683e];
+/// Before this release of Linux, `syncfs` reports no failed write.
+const MIN_SYNCFS_RELEASE: [u32; 2] = [5, 8];
 /// Linux's limit.
 const MAX_LINK_DEPTH: usize = 40;
 pub const STICKY_BIT: u32 = 0o1000;
@@ -134,6 +138,18 @@ pub fn rename_entry(source: &Path, target: &Path) -> Result<()> {
     fs::rename(source, target).with_path(target)
 }
 
+/// Where the file system lacks `RENAME_NOREPLACE`, only the caller's check protects `target`.
+pub fn rename_if_absent(source: &Path, target: &Path) -> Result<()> {
+    use rustix::io::Errno;
+    #[cfg(test)]
+    let _guard = super::tests::intercept_operation(super::tests::Operation::Rename, target)?;
+    match rustix::fs::renameat_with(CWD, source, CWD, target, RenameFlags::NOREPLACE) {
+        Err(Errno::EXIST) => Err(CommitError::from_concurrent_change(target)),
+        Err(Errno::INVAL | Errno::NOSYS | Errno::OPNOTSUPP) => rename_entry(source, target),
+        result => result.with_path(target),
+    }
+}
+
 pub fn exchange_entries(source: &Path, target: &Path) -> Result<()> {
     #[cfg(test)]
     let _guard = super::tests::intercept_operation(super::tests::Operation::Exchange, target)?;
@@ -241,21 +257,34 @@ fn open_directory(
 
 /// Makes files' contents and directories' entries durable.
 pub fn sync_paths(paths: &[PathBuf]) -> Result<()> {
+    if paths.len() <= MAX_FSYNC_COUNT {
+        return sync_each_path(paths);
+    }
+    let devices = paths.par_iter().map(|path| Ok(path.metadata().with_path(path)?.dev()));
+    let mut paths_by_device: Map<_, Vec<_>> = Map::default();
+    for (path, device) in paths.iter().zip(devices.collect::<Result<Vec<_>>>()?) {
+        paths_by_device.entry(device).or_default().push(path.clone());
+    }
+    paths_by_device.values().try_for_each(|paths| match has_reliable_syncfs(&paths[0]) {
+        true => sync_path(&paths[0], |file| Ok(rustix::fs::syncfs(file)?)),
+        false => sync_each_path(paths),
+    })
+}
+
+fn has_reliable_syncfs(path: &Path) -> bool {
+    let system = rustix::system::uname();
+    let release = system.release().to_string_lossy();
+    release.split('.').map_while(|number| number.parse::<u32>().ok()).ge(MIN_SYNCFS_RELEASE)
+        && rustix::fs::statfs(path)
+            .is_ok_and(|status| SYNCFS_TYPES.contains(&(status.f_type as u32)))
+}
+
+fn sync_each_path(paths: &[PathBuf]) -> Result<()> {
     #[cfg(test)]
     for path in paths {
         super::tests::intercept_operation(super::tests::Operation::Sync, path)?;
     }
-    if paths.len() <= MAX_FSYNC_COUNT {
-        return paths.par_iter().try_for_each(|path| sync_path(path, File::sync_all));
-    }
-    let devices = paths.par_iter().map(|path| Ok(path.metadata().with_path(path)?.dev()));
-    let mut synced_devices = Set::default();
-    for (path, device) in paths.iter().zip(devices.collect::<Result<Vec<_>>>()?) {
-        if synced_devices.insert(device) {
-            sync_path(path, |file| Ok(rustix::fs::syncfs(file)?))?;
-        }
-    }
-    Ok(())
+    paths.par_iter().try_for_each(|path| sync_path(path, File::sync_all))
 }
 
 fn sync_path(path: &Path, sync_file: impl Fn(&File) -> std::io::Result<()>) -> Result<()> {

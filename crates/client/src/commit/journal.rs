@@ -5,9 +5,10 @@
 
 use super::file_system::{STICKY_BIT, get_parent, get_relative_path, resolve_path, run_in_pool};
 use super::locks::{LOCK_NAME, LockedDirectory, strip_name_prefix};
-use super::permissions::copy_permissions;
+use super::permissions::{copy_permissions, find_blocked_bits};
 use super::staging::is_directory_of;
 use super::{Result, RetiredEntries, WithPath, link_switch, sequential};
+use hashfold_model::Set;
 use serde::{Deserialize, Serialize};
 use std::ffi::OsString;
 use std::fs;
@@ -71,6 +72,20 @@ impl Journal {
             } else {
                 copy_permissions(get_parent(directory), &path)?;
             }
+        }
+        // A target's own directories may be all that keeps other users from it.
+        let parents: Set<_> = self.targets.iter().map(|target| get_parent(target)).collect();
+        let bypassed_paths: Set<_> = (parents.into_iter().flat_map(Path::ancestors))
+            .filter(|path| !directory.starts_with(path))
+            .collect();
+        let mode = directory.metadata().with_path(directory)?.mode() & 0o7777;
+        let mut blocked_bits = 0;
+        for path in bypassed_paths {
+            blocked_bits |= find_blocked_bits(path, directory)?;
+        }
+        if mode & blocked_bits != 0 {
+            let permissions = fs::Permissions::from_mode(mode & !blocked_bits);
+            fs::set_permissions(directory, permissions).with_path(directory)?;
         }
         Ok(())
     }

@@ -9,8 +9,11 @@ use super::file_system::{
     link_tree, rename_entry, sync_parents, sync_paths,
 };
 use super::journal::{Journal, NEW, OLD, SPARE};
-use super::plan::{Change, Plan};
-use super::{Result, RetiredEntries, WithPath};
+use super::plan::{Change, MovedEntries, Plan};
+use super::preconditions::find_version;
+use super::{MethodError, MethodResult, Preconditions, Result, RetiredEntries, WithPath};
+use crate::FileVersion;
+use hashfold_model::Set;
 use rayon::prelude::*;
 use std::fs;
 use std::io::ErrorKind;
@@ -24,32 +27,48 @@ pub const LINK_SUFFIX: &str = ".link";
 const VERBATIM_EXTENSION: &str = "verbatim";
 
 /// Each file system has its own journal, and so its own atomic step.
-pub fn apply_plan(plan: &Plan, retired: &mut RetiredEntries) -> Result<()> {
+pub fn apply_plan(
+    plan: &Plan,
+    preconditions: &Preconditions,
+    retired: &mut RetiredEntries,
+) -> MethodResult<()> {
     let groups = plan.group_by_mount()?;
-    let mut journals = Vec::new();
-    let mut result = groups.iter().try_for_each(|(parent, changes)| {
-        let targets = changes.iter().map(|change| change.target.clone()).collect();
-        journals.push(Journal::create(parent, &plan.roots[0], targets)?);
-        create_links(&journals[journals.len() - 1], changes, plan.can_exchange)
-    });
-    result = result.and_then(|()| journals.iter().try_for_each(|item| switch_version(item, NEW)));
-    for (journal, (_, changes)) in journals.into_iter().zip(&groups) {
-        let settled = match result {
-            Ok(()) => changes.iter().enumerate().try_for_each(|(index, change)| {
-                change.keep_added_entries(&journal.get_entry(OLD, index))
-            }),
-            Err(_) => switch_version(&journal, OLD),
-        };
-        // After an error here, the links still give the right version. The next write removes them.
-        if let Ok(has_exchange) = settled.and_then(|()| remove_links(&journal)) {
-            retired.journals.push(journal);
-            let is_replaced_directory =
-                |change: &&Change| change.earlier_type.is_some_and(|kind| kind.is_dir());
-            retired.needs_grace_period |=
-                !has_exchange || changes.iter().any(is_replaced_directory);
+    let (mut journals, moved) = (Vec::new(), MovedEntries::default());
+    let mut switch_targets = || {
+        let mut copies = Set::default();
+        for (parent, changes) in &groups {
+            let targets = changes.iter().map(|change| change.target.clone()).collect();
+            journals.push(Journal::create(parent, &plan.roots[0], targets)?);
+            let journal = &journals[journals.len() - 1];
+            create_links(journal, changes, plan.can_exchange, preconditions, &mut copies)?;
         }
+        preconditions.check_files(&copies)?;
+        journals.iter().try_for_each(|journal| switch_version(journal, NEW))?;
+        for (journal, (_, changes)) in journals.iter().zip(&groups) {
+            for (index, change) in changes.iter().enumerate() {
+                change.keep_added_entries(&journal.get_entry(OLD, index), &moved)?;
+            }
+        }
+        Ok(())
+    };
+    let result = switch_targets();
+    if result.is_err() {
+        moved.undo_moves()?;
     }
-    result
+    let mut is_settled = true;
+    for (journal, (_, changes)) in journals.into_iter().zip(&groups) {
+        let selected = if result.is_ok() { Ok(()) } else { switch_version(&journal, OLD) };
+        // After an error here, the links still give the right version. The next write removes them.
+        let Ok(has_exchange) = selected.and_then(|()| remove_links(&journal)) else {
+            is_settled = false;
+            continue;
+        };
+        retired.journals.push(journal);
+        let is_replaced_directory =
+            |change: &&Change| change.earlier_type.is_some_and(|kind| kind.is_dir());
+        retired.needs_grace_period |= !has_exchange || changes.iter().any(is_replaced_directory);
+    }
+    result.map_err(if is_settled { MethodError::from_unchanged_state } else { MethodError::Failed })
 }
 
 fn get_link_target(journal: &Journal, index: usize) -> PathBuf {
@@ -60,7 +79,14 @@ fn get_version_link(journal: &Journal, version: &str) -> PathBuf {
     journal.get_directory().join(format!("{version}{LINK_SUFFIX}"))
 }
 
-fn create_links(journal: &Journal, changes: &[&Change], can_exchange: bool) -> Result<()> {
+/// Adds the versions of the earlier files that it copies, instead of linking them, to `copies`.
+fn create_links(
+    journal: &Journal,
+    changes: &[&Change],
+    can_exchange: bool,
+    preconditions: &Preconditions,
+    copies: &mut Set<FileVersion>,
+) -> Result<()> {
     let current = journal.get_directory().join(CURRENT);
     create_symlink(Path::new(OLD), &current)?;
     journal.grant_access()?;
@@ -92,11 +118,17 @@ fn create_links(journal: &Journal, changes: &[&Change], can_exchange: bool) -> R
     };
     let new_paths: Vec<_> =
         changes.par_iter().enumerate().map(save_versions).collect::<Result<_>>()?;
-    sync_paths(&[new_paths.concat(), journal.list_own_paths()].concat())?;
+    let (new_paths, old_directory) = (new_paths.concat(), journal.get_directory().join(OLD));
+    sync_paths(&[&new_paths[..], &journal.list_own_paths()].concat())?;
+    preconditions.check_files(copies)?;
+    for path in new_paths.iter().filter(|path| path.starts_with(&old_directory)) {
+        copies.extend(find_version(path)?);
+    }
     changes.par_iter().enumerate().try_for_each(
         |(index, Change { target, earlier_type, .. })| {
             let link_target = get_link_target(journal, index);
             let [old, spare] = [OLD, SPARE].map(|version| journal.get_entry(version, index));
+            preconditions.check_file(target)?;
             match earlier_type {
                 None => create_symlink(&link_target, target),
                 Some(earlier) if earlier.is_dir() && can_exchange => {

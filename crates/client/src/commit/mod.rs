@@ -9,6 +9,7 @@ mod link_switch;
 mod locks;
 mod permissions;
 mod plan;
+mod preconditions;
 mod readers;
 mod sequential;
 mod signals;
@@ -18,13 +19,17 @@ mod tests;
 
 pub use journal::{is_absent_entry, resolve_output};
 pub use locks::OutputLock;
+pub use preconditions::Preconditions;
 pub use readers::RetiredEntries;
-pub use staging::{StagingDirectory, is_internal_entry};
+pub use staging::{StagingDirectory, list_output_names};
 
-use file_system::{exchange_entries, list_tree, rename_entry, run_in_pool, sync_paths};
-use hashfold_model::Map;
-use plan::{Change, Plan};
+use file_system::{
+    exchange_entries, list_tree, rename_entry, rename_if_absent, run_in_pool, sync_paths,
+};
+use hashfold_model::{Map, Set};
+use plan::{Change, MovedEntries, Plan};
 use rustix::io::Errno;
+use staging::is_internal_entry;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -58,6 +63,29 @@ impl CommitError {
     }
 }
 
+/// Why a [`Method`] has not published the outputs.
+#[derive(Debug)]
+enum MethodError {
+    /// The targets and the staged entries are as they were, so the next method may follow.
+    Refused(CommitError),
+    Failed(CommitError),
+}
+
+impl From<CommitError> for MethodError {
+    fn from(error: CommitError) -> Self {
+        Self::Failed(error)
+    }
+}
+
+impl MethodError {
+    /// For an operation before the first change, or one whose changes have all been undone.
+    fn from_unchanged_state(error: CommitError) -> Self {
+        if error.is_unsupported() { Self::Refused(error) } else { Self::Failed(error) }
+    }
+}
+
+type MethodResult<T> = std::result::Result<T, MethodError>;
+
 /// What happens to the entries of a target directory that its staged directory lacks.
 #[derive(Clone, Copy, PartialEq)]
 pub enum MergePolicy {
@@ -71,7 +99,7 @@ pub enum MergePolicy {
     Remove,
 }
 
-/// In the order of preference. A method that the file system refuses has changed nothing.
+/// In the order of preference.
 #[derive(Clone, Copy, PartialEq)]
 enum Method {
     /// Replaces whole directories by `RENAME_EXCHANGE`. Several entries need a link switch too.
@@ -91,6 +119,7 @@ pub struct Commit {
     /// The targets' files without which no reader opens them, outermost first. They are absent
     /// during a commit that has no atomic step.
     pub metadata_paths: Vec<PathBuf>,
+    pub preconditions: Preconditions,
 }
 
 impl Commit {
@@ -98,17 +127,17 @@ impl Commit {
     /// all of their earlier contents or all of the new ones.
     pub fn publish(&self) -> Result<RetiredEntries> {
         run_in_pool(|| {
-            for method in [Method::Exchange, Method::FileLinks] {
-                match self.publish_by(method) {
-                    Err(error) if error.is_unsupported() => {}
-                    result => return result,
+            let mut result = self.publish_by(Method::Exchange);
+            for method in [Method::FileLinks, Method::Sequential] {
+                if matches!(result, Err(MethodError::Refused(_))) {
+                    result = self.publish_by(method);
                 }
             }
-            self.publish_by(Method::Sequential)
+            result.map_err(|(MethodError::Refused(error) | MethodError::Failed(error))| error)
         })
     }
 
-    fn publish_by(&self, method: Method) -> Result<RetiredEntries> {
+    fn publish_by(&self, method: Method) -> MethodResult<RetiredEntries> {
         let plan = Plan::create(self, method == Method::Exchange)?;
         let sources = self.outputs.iter().map(|(source, _)| &**source);
         // A restored backup may have symbolic links, whose targets need not exist.
@@ -116,15 +145,18 @@ impl Commit {
         let trees = sources.filter(|source| source.exists()).map(list_files);
         sync_paths(&trees.collect::<Result<Vec<_>>>()?.concat())?;
         let mut retired = RetiredEntries::default();
-        let result = plan.create_directories().and_then(|()| match (method, &plan.changes[..]) {
+        let result = plan.create_directories().map_err(MethodError::Failed);
+        let result = result.and_then(|()| match (method, &plan.changes[..]) {
             (_, []) => Ok(()),
             (Method::Exchange, [change @ Change { source: Some(source), .. }]) => {
-                replace_single_entry(source, change, &mut retired)
+                replace_single_entry(source, change, &self.preconditions, &mut retired)
             }
-            (Method::Sequential, _) => signals::defer_signals(|| {
-                sequential::apply_plan(&plan, &self.metadata_paths, &mut retired)
+            (Method::Sequential, _) => {
+                signals::defer_signals(|| Ok(sequential::apply_plan(&plan, self, &mut retired)?))
+            }
+            _ => signals::defer_signals(|| {
+                link_switch::apply_plan(&plan, &self.preconditions, &mut retired)
             }),
-            _ => signals::defer_signals(|| link_switch::apply_plan(&plan, &mut retired)),
         });
         // This fails for a directory that another writer has begun to use.
         let remove_directory = |path| _ = fs::remove_dir(path);
@@ -136,25 +168,39 @@ impl Commit {
     }
 }
 
-/// A failed sync undoes the change, since a caller may repeat a write that returned an error.
+/// A later error undoes the change, since a caller may repeat a write that returned an error.
 fn replace_single_entry(
     source: &Path,
     change: &Change,
+    preconditions: &Preconditions,
     retired: &mut RetiredEntries,
-) -> Result<()> {
+) -> MethodResult<()> {
     let target = &change.target;
     let sync_change = || file_system::sync_parents([target]);
+    preconditions.check_files(&Set::default())?;
     if change.earlier_type.is_none() {
-        rename_entry(source, target)?;
-        return sync_change().inspect_err(|_| _ = rename_entry(target, source));
+        let result = match preconditions.0.contains_key(target) {
+            true => rename_if_absent(source, target),
+            false => rename_entry(source, target),
+        };
+        result.map_err(MethodError::from_unchanged_state)?;
+        return Ok(sync_change().inspect_err(|_| _ = rename_entry(target, source))?);
     }
     match exchange_entries(source, target) {
         Err(error) if error.is_unsupported() && !change.has_directory => {
-            return rename_entry(source, target).and_then(|()| sync_change());
+            rename_entry(source, target).map_err(MethodError::from_unchanged_state)?;
+            return Ok(sync_change()?);
         }
-        result => result?,
+        result => result.map_err(MethodError::from_unchanged_state)?,
     }
     retired.needs_grace_period = change.has_directory;
     sync_change().inspect_err(|_| _ = exchange_entries(source, target))?;
-    change.keep_added_entries(source)
+    let moved = MovedEntries::default();
+    change.keep_added_entries(source, &moved).map_err(|error| {
+        let undone = moved.undo_moves().and_then(|()| exchange_entries(source, target));
+        match undone.and_then(|()| sync_change()) {
+            Ok(()) => MethodError::from_unchanged_state(error),
+            Err(_) => MethodError::Failed(error),
+        }
+    })
 }

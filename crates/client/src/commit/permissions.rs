@@ -31,6 +31,23 @@ pub fn copy_permissions(earlier: &Path, replacement: &Path) -> Result<()> {
     Ok(())
 }
 
+/// The mode bits of `other` whose users may be unable to enter `directory`.
+pub fn find_blocked_bits(directory: &Path, other: &Path) -> Result<u32> {
+    let metadata = directory.metadata().with_path(directory)?;
+    let read_acl = |path| read_attribute(path, b"system.posix_acl_access").ok();
+    let has_same_groups = metadata.gid() == other.metadata().with_path(other)?.gid()
+        && read_acl(directory) == read_acl(other);
+    Ok(match (metadata.mode() & 0o010 != 0, metadata.mode() & 0o001 != 0) {
+        (true, true) => 0,
+        (true, false) if has_same_groups => 0o007,
+        _ => 0o077,
+    })
+}
+
+fn read_attribute(path: &Path, name: &[u8]) -> rustix::io::Result<Vec<u8>> {
+    read_buffer(getxattr_query(path, name)?, |buffer| getxattr(path, name, buffer))
+}
+
 fn copy_attributes(earlier: &Path, replacement: &Path) -> rustix::io::Result<()> {
     // An inherited ACL may grant what the earlier entry did not.
     for name in list_attributes(replacement)? {
@@ -39,8 +56,7 @@ fn copy_attributes(earlier: &Path, replacement: &Path) -> rustix::io::Result<()>
         }
     }
     for name in list_attributes(earlier)?.iter().filter(|name| *name != b"security.capability") {
-        let result = getxattr_query(earlier, &name[..])
-            .and_then(|length| read_buffer(length, |buffer| getxattr(earlier, &name[..], buffer)))
+        let result = read_attribute(earlier, name)
             .and_then(|value| setxattr(replacement, &name[..], &value, XattrFlags::empty()));
         if name.starts_with(POSIX_ACL_PREFIX) {
             result?;

@@ -33,27 +33,44 @@ pub struct Change {
 
 impl Change {
     /// Moves back what another program has added to the replaced directory since it was compared.
-    pub fn keep_added_entries(&self, earlier: &Path) -> Result<()> {
+    pub fn keep_added_entries(&self, earlier: &Path, moved: &MovedEntries) -> Result<()> {
         match self.policy != MergePolicy::Remove
             && self.earlier_type.is_some_and(|kind| kind.is_dir())
         {
-            true => move_missing_entries(earlier, &self.target),
+            true => moved.move_missing_entries(earlier, &self.target),
             false => Ok(()),
         }
     }
 }
 
-fn move_missing_entries(source: &Path, target: &Path) -> Result<()> {
-    list_entries(source)?.par_iter().try_for_each(|(path, file_type)| {
-        let target = target.join(path.file_name().unwrap_or_default());
-        match find_metadata(&target)? {
-            None => rename_entry(path, &target).and_then(|()| sync_parents([&target])),
-            Some(metadata) if metadata.is_dir() && file_type.is_dir() => {
-                move_missing_entries(path, &target)
+/// The source and the target of each rename of [`Change::keep_added_entries`].
+#[derive(Default)]
+pub struct MovedEntries(Mutex<Vec<(PathBuf, PathBuf)>>);
+
+impl MovedEntries {
+    fn move_missing_entries(&self, source: &Path, target: &Path) -> Result<()> {
+        list_entries(source)?.par_iter().try_for_each(|(path, file_type)| {
+            let target = target.join(path.file_name().unwrap_or_default());
+            match find_metadata(&target)? {
+                None => {
+                    rename_entry(path, &target)?;
+                    self.0.lock().push((path.clone(), target.clone()));
+                    sync_parents([&target])
+                }
+                Some(metadata) if metadata.is_dir() && file_type.is_dir() => {
+                    self.move_missing_entries(path, &target)
+                }
+                Some(_) => Ok(()),
             }
-            Some(_) => Ok(()),
-        }
-    })
+        })
+    }
+
+    /// Returns the entries to the earlier version, before that is published again.
+    pub fn undo_moves(self) -> Result<()> {
+        let moves = self.0.into_inner();
+        moves.iter().try_for_each(|(source, target)| rename_entry(target, source))?;
+        sync_parents(moves.iter().map(|(source, _)| source))
+    }
 }
 
 #[derive(Default)]
@@ -98,7 +115,9 @@ impl Plan {
                 .try_reduce(Self::default, |left, right| Ok(left.append_plan(right)));
             let journals = &std::mem::take(&mut *planner.journals.lock()) - &seen_journals;
             if journals.is_empty() {
-                return Ok(Self { roots, can_exchange, ..plan? });
+                let plan = plan?;
+                plan.check_distinct_targets()?;
+                return Ok(Self { roots, can_exchange, ..plan });
             }
             for (path, is_linked) in &journals {
                 match is_linked {
@@ -107,6 +126,15 @@ impl Plan {
                 }
             }
             seen_journals.extend(journals);
+        }
+    }
+
+    fn check_distinct_targets(&self) -> Result<()> {
+        let mut targets = Set::default();
+        match self.changes.iter().find(|change| !targets.insert(&change.target)) {
+            Some(change) => Err(io::Error::other("symbolic links give two outputs this path"))
+                .with_path(&change.target),
+            None => Ok(()),
         }
     }
 
@@ -172,10 +200,20 @@ impl Planner<'_> {
         let new_type = find_metadata(source)?.map(|metadata| metadata.file_type());
         let earlier_type = find_metadata(target)?.map(|metadata| metadata.file_type());
         let are_directories = [new_type, earlier_type].map(|kind| kind.map(|kind| kind.is_dir()));
+        let refuse_entry = |message| Err(io::Error::other(message)).with_path(target);
         if earlier_type.is_some_and(|kind| kind.is_symlink()) {
-            self.record_journal_of_link(target);
-            if are_directories[0] == Some(true) && policy != MergePolicy::Remove && target.is_dir()
-            {
+            let is_commit_link = self.record_journal_of_link(target);
+            let follows_link = match are_directories[0] {
+                Some(true) => policy != MergePolicy::Remove && target.is_dir(),
+                // There each file is an output of its own, and no part of a tree.
+                Some(false) => policy == MergePolicy::Keep && !is_commit_link,
+                None => false,
+            };
+            if follows_link {
+                if target.metadata().is_ok_and(|metadata| !metadata.is_file() && !metadata.is_dir())
+                {
+                    return refuse_entry("is a symbolic link to a device, a pipe or a socket");
+                }
                 let plan = self.plan_entry(source, &resolve_path(target)?, policy)?;
                 return Ok(Plan { has_kept_entry: true, ..plan });
             }
@@ -186,7 +224,6 @@ impl Planner<'_> {
             let changes = vec![Change { source, target, earlier_type, has_directory, policy }];
             Ok(Plan { changes, has_type_change, ..Plan::default() })
         };
-        let refuse_entry = |message| Err(io::Error::other(message)).with_path(target);
         match are_directories {
             [None, _] if policy != MergePolicy::Remove => {
                 Err(rustix::io::Errno::NOENT).with_path(source)
@@ -299,8 +336,11 @@ impl Planner<'_> {
         Ok(has_kept_entry)
     }
 
-    fn record_journal_of_link(&self, path: &Path) {
-        self.journals.lock().extend(find_journal_of_link(path).map(|journal| (journal, true)));
+    /// Returns whether `path` is a link to a journal.
+    fn record_journal_of_link(&self, path: &Path) -> bool {
+        let Some(journal) = find_journal_of_link(path) else { return false };
+        self.journals.lock().insert((journal, true));
+        true
     }
 
     /// A process would stay in its replaced working directory, which is then deleted.

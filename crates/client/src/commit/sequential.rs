@@ -9,8 +9,8 @@ use super::file_system::{
 };
 use super::journal::{Journal, NEW, OLD, SPARE};
 use super::plan::Plan;
-use super::{Result, RetiredEntries, WithPath};
-use hashfold_model::Map;
+use super::{Commit, Result, RetiredEntries, WithPath};
+use hashfold_model::{Map, Set};
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -18,17 +18,14 @@ use std::path::{Path, PathBuf};
 /// It exists if the first target is a metadata file or a directory, which is briefly absent.
 pub const MARKER_NAME: &str = "removes-first-target";
 
-pub fn apply_plan(
-    plan: &Plan,
-    metadata_paths: &[PathBuf],
-    retired: &mut RetiredEntries,
-) -> Result<()> {
+pub fn apply_plan(plan: &Plan, commit: &Commit, retired: &mut RetiredEntries) -> Result<()> {
     let sources: Map<&Path, _> =
         plan.changes.iter().map(|change| (&*change.target, change.source.as_deref())).collect();
     let is_separate_file = |path: &&PathBuf| {
         path.is_file() && !path.ancestors().skip(1).any(|parent| sources.contains_key(parent))
     };
-    let mut targets: Vec<_> = metadata_paths.iter().filter(is_separate_file).cloned().collect();
+    let mut targets: Vec<_> =
+        commit.metadata_paths.iter().filter(is_separate_file).cloned().collect();
     let metadata_count = targets.len();
     for change in &plan.changes {
         if !targets[..metadata_count].contains(&change.target) {
@@ -37,7 +34,8 @@ pub fn apply_plan(
     }
     let journal = Journal::create(&plan.group_by_mount()?[0].0, &plan.roots[0], targets.clone())
         .or_else(|_| Journal::create(&std::env::temp_dir(), &plan.roots[0], targets))?;
-    let mut result = save_targets(&journal, metadata_count > 0 || journal.targets[0].is_dir());
+    let mut result = save_targets(&journal, metadata_count > 0 || journal.targets[0].is_dir())
+        .and_then(|()| commit.preconditions.check_files(&Set::default()));
     if result.is_ok() {
         result = replace_targets(&journal, &sources, metadata_count);
         if let Err(error) = &result

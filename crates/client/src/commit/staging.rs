@@ -1,15 +1,17 @@
 //! The hidden directory in which an output is built.
 
 use super::file_system::{
-    Duplicate, get_mount_id, get_parent, is_writable, link_tree, run_in_pool, sync_parents,
+    Duplicate, get_mount_id, get_parent, is_writable, link_tree, list_entries, run_in_pool,
+    sync_parents,
 };
-use super::journal::{Journal, is_journal, resolve_output};
+use super::journal::{Journal, is_absent_entry, is_journal, resolve_output};
 use super::locks::{LOCK_NAME, LockedDirectory, is_output_lock, strip_name_prefix};
 use super::permissions::copy_permissions;
 use super::{Commit, MergePolicy, OutputLock, Result, WithPath};
 use hashfold_model::Map;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
+use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 use std::{fs, io};
@@ -117,6 +119,18 @@ fn create_durable_directory(path: &Path) -> Result<()> {
     }
     fs::create_dir_all(path).with_path(path)?;
     run_in_pool(|| sync_parents(&new_paths))
+}
+
+/// The sorted names in `directory` as every reader must see them, during a commit or after a killed
+/// one: without the commit's own entries, and without the links that stand for absent entries.
+pub fn list_output_names(directory: &Path) -> Result<Vec<OsString>> {
+    let entries = list_entries(directory)?.into_iter().filter(|(path, file_type)| {
+        !(is_internal_entry(path) || file_type.is_symlink() && is_absent_entry(path))
+    });
+    let mut names: Vec<_> =
+        entries.filter_map(|(path, _)| path.file_name().map(Into::into)).collect();
+    names.sort_unstable();
+    Ok(names)
 }
 
 /// Whether `path` belongs to a commit, and so is no part of an output or of an upload.

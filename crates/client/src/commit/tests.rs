@@ -1,9 +1,11 @@
 //! Stops or fails a commit at each operation, on file systems with and without an atomic step.
 
+mod other_programs;
+
 use super::*;
 use parking_lot::{Mutex, ReentrantMutex, ReentrantMutexGuard};
 use std::collections::BTreeMap;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
@@ -62,6 +64,10 @@ impl Write {
     }
 
     fn commit_to(&self, target: &Path) -> Result<()> {
+        self.commit_if_unchanged(target, &[])
+    }
+
+    fn commit_if_unchanged(&self, target: &Path, read_names: &[&str]) -> Result<()> {
         let staging = StagingDirectory::create(target)?;
         let source = staging.get_staged_path();
         write_files(&source, &create_files(self.staged_names, "new"));
@@ -70,9 +76,15 @@ impl Write {
             policies: removed_paths.map(|path| (path, MergePolicy::Remove)).collect(),
             outputs: vec![(source, target.into())],
             metadata_paths: vec![target.join(METADATA_NAME)],
+            preconditions: read_versions(read_names.iter().map(|name| target.join(name))),
         };
         commit.publish().map(drop)
     }
+}
+
+fn read_versions(paths: impl IntoIterator<Item = PathBuf>) -> Preconditions {
+    let read_version = |path: PathBuf| (path.clone(), preconditions::find_version(&path).unwrap());
+    Preconditions(paths.into_iter().map(read_version).collect())
 }
 
 fn create_files(names: &[&str], version: &str) -> Files {
@@ -273,6 +285,63 @@ fn staged_files_are_synced_before_any_change_and_each_change_afterwards() {
             }
         }
     });
+}
+
+#[test]
+fn each_of_many_files_is_synced_unless_syncfs_is_known_to_work() {
+    let (fixture, synced_paths) = (Fixture::create(), Arc::new(Mutex::new(Set::default())));
+    let shared_paths = synced_paths.clone();
+    fixture.intercept_operations(&[], move |operation, path| {
+        shared_paths.lock().extend((operation == Operation::Sync).then(|| path.to_owned()));
+        Ok(())
+    });
+    let staging = StagingDirectory::create(&fixture.output).unwrap();
+    let source = staging.get_staged_path();
+    let files: Files = (0..1100).map(|index| (index.to_string(), String::new())).collect();
+    write_files(&source, &files);
+    staging.commit(Map::from_iter([(source.clone(), MergePolicy::Remove)])).unwrap();
+    assert!(files.keys().all(|name| synced_paths.lock().contains(&source.join(name))));
+}
+
+#[test]
+fn a_link_to_a_separate_output_is_followed() {
+    let fixture = Fixture::create();
+    let commit_files = |names: &[&str]| {
+        let staging = StagingDirectory::create(&fixture.output).unwrap();
+        let source = staging.get_staged_path();
+        write_files(&source, &create_files(names, "new"));
+        staging.commit(Map::from_iter([(source, MergePolicy::Keep)]))
+    };
+    let (link, file) = (fixture.output.join("link"), fixture.output.join("a/0"));
+    std::os::unix::fs::symlink("a/0", &link).unwrap();
+    fs::set_permissions(&file, fs::Permissions::from_mode(0o600)).unwrap();
+    let error = commit_files(&["link", "a/0"]).unwrap_err();
+    assert!(error.to_string().contains("two outputs"), "{error}");
+    commit_files(&["link", METADATA_NAME]).unwrap();
+    assert_eq!(fs::read_link(link).unwrap(), Path::new("a/0"));
+    assert_eq!(fs::read_to_string(&file).unwrap(), "new link");
+    assert_eq!(file.metadata().unwrap().mode() & 0o777, 0o600);
+}
+
+#[test]
+fn a_journal_admits_no_user_whom_the_directory_of_a_target_excludes() {
+    for (mode, expected_mode) in [(0o755, 0o755), (0o750, 0o750), (0o700, 0o700)] {
+        let (fixture, modes) = (Fixture::create(), Arc::new(Mutex::new(Vec::new())));
+        for (name, mode) in [("", 0o755), ("a", mode)] {
+            let permissions = fs::Permissions::from_mode(mode);
+            fs::set_permissions(fixture.output.join(name), permissions).unwrap();
+        }
+        let shared_modes = modes.clone();
+        fixture.intercept_operations(&[], move |operation, path| {
+            if operation == Operation::Rename && path.ends_with(link_switch::CURRENT) {
+                shared_modes.lock().push(path.parent().unwrap().metadata()?.mode() & 0o777);
+            }
+            Ok(())
+        });
+        let write = Write { staged_names: &[METADATA_NAME, "a/0"], removed_names: &[] };
+        write.commit_to(&fixture.output).unwrap();
+        assert_eq!(*modes.lock(), [expected_mode]);
+    }
 }
 
 #[test]

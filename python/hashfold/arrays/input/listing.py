@@ -122,6 +122,14 @@ def find_entry(
     return file or StoredFile(path, details["size"], get_remote_version(details), file_system)
 
 
+def list_local_files(path: str) -> Iterator[StoredFile]:
+    if file := find_local_entry(path):
+        yield file
+    else:
+        for name in _native.list_output_names(path):
+            yield from list_local_files(os.path.join(path, name))
+
+
 def list_files(file_system: AbstractFileSystem, path: str) -> Iterator[StoredFile]:
     """Yields every file under `path`, or raises.
 
@@ -130,6 +138,8 @@ def list_files(file_system: AbstractFileSystem, path: str) -> Iterator[StoredFil
     """
     if isinstance(file_system, BucketFileSystem | IcechunkFileSystem):
         yield from file_system.list_files(path)
+    elif isinstance(file_system, LocalFileSystem):
+        yield from list_local_files(path)
     elif hasattr(file_system, "split_path"):
         listing = file_system.find(path, detail=True).items()
         yield from filter(None, (find_entry(file_system, *item) for item in listing))
@@ -154,10 +164,10 @@ def select_names(names: Collection[str], pattern: str) -> list[str]:
 
 
 def match_local_names(directory: str, pattern: str, skips_loops: bool) -> list[Match]:
-    matches = []
-    for name in (
-        select_names(os.listdir(directory or "/"), pattern) if has_magic(pattern) else [pattern]
-    ):
+    matches, names = [], [pattern]
+    if has_magic(pattern):
+        names = select_names(_native.list_output_names(directory or "/"), pattern)
+    for name in names:
         path = f"{directory}/{name}"
         try:
             matches.append(Match(LOCAL_FILE_SYSTEM, path, find_local_entry(path)))

@@ -9,6 +9,7 @@ from dataclasses import replace
 from typing import Any
 
 import fsspec
+from fsspec.implementations.local import LocalFileSystem
 
 from hashfold import _native
 from hashfold.arrays.expressions.storage import StoredFile
@@ -19,7 +20,14 @@ from hashfold.arrays.input.file_systems import (
     create_bucket_file_system,
     describe_bucket_object,
 )
-from hashfold.arrays.input.listing import expand_paths, find_entry, find_local_entry, list_files
+from hashfold.arrays.input.listing import (
+    Match,
+    convert_read_errors,
+    expand_paths,
+    find_entry,
+    find_local_entry,
+    list_files,
+)
 from hashfold.arrays.input.versions import create_change_error, is_version_final, select_final_files
 from hashfold.arrays.planning.collector import pause_collector
 from hashfold.client import Client, get_default_client
@@ -157,7 +165,7 @@ def upload_local_files(files: Sequence[StoredFile], client: Client) -> dict[Stor
     new_files = [file for file in files if file not in hashes]
     final_files = select_final_files(new_files)
     hashes.update(zip(new_files, client.put_paths(file.path for file in new_files), strict=True))
-    for file in new_files:
+    for file in files:
         if find_local_entry(file.path) != file:
             raise create_change_error(file)
     save_hashes({file: hashes[file] for file in final_files})
@@ -166,6 +174,22 @@ def upload_local_files(files: Sequence[StoredFile], client: Client) -> dict[Stor
 
 def normalize_path(path: str) -> str:
     return posixpath.normpath("/" + path.lstrip("/"))
+
+
+@convert_read_errors()
+def list_matched_files(matches: Sequence[Match], root: str) -> dict[str, StoredFile]:
+    """By their paths relative to `root`."""
+    files: dict[str, StoredFile] = {}
+    for file_system, path, match in matches:
+        for file in [match] if match else list_files(file_system, path):
+            name = posixpath.relpath(normalize_path(file.path), root)
+            if posixpath.basename(posixpath.dirname(name)) == _native.CLAIM_DIRECTORY:
+                continue
+            if posixpath.basename(name).startswith(_native.PENDING_NAME_PREFIX):
+                continue
+            if replace(files.setdefault(name, file), path=file.path) != file:
+                raise InvalidInputError(f"two different files have the path {file.path}")
+    return files
 
 
 def store_dataset(
@@ -178,17 +202,13 @@ def store_dataset(
     """
     matches, client = expand_paths(paths, storage_options), get_default_client()
     root = posixpath.commonpath([posixpath.dirname(normalize_path(item.path)) for item in matches])
-    files: dict[str, StoredFile] = {}
-    for file_system, path, match in matches:
-        for file in [match] if match else list_files(file_system, path):
-            name = posixpath.relpath(normalize_path(file.path), root)
-            if posixpath.basename(posixpath.dirname(name)) == _native.CLAIM_DIRECTORY:
-                continue
-            if posixpath.basename(name).startswith(_native.PENDING_NAME_PREFIX):
-                continue
-            if replace(files.setdefault(name, file), path=file.path) != file:
-                raise InvalidInputError(f"two different files have the path {file.path}")
+    files = list_matched_files(matches, root)
     hashes = upload_local_files([file for file in files.values() if not file.file_system], client)
+    local_matches = [item for item in matches if isinstance(item.file_system, LocalFileSystem)]
+    # A directory that was replaced during its listing may have files that the listing lacks.
+    for name, file in list_matched_files(local_matches, root).items():
+        if name not in files:
+            raise create_change_error(file)
     remote_files = [file for file in files.values() if file.file_system]
     hashes |= upload_remote_files(remote_files, client, is_input=False)
     entries = [(name, file.size, hashes[file]) for name, file in files.items()]

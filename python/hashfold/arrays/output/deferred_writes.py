@@ -179,7 +179,7 @@ class EarlierOutput:
                 record_commit(self._root, self._copy, [key], {chunk.region.path: chunk.region})
             if self._copies:
                 outputs = [(self._copy, self._root)]
-                with contextlib.closing(_native.commit_outputs(outputs, self._copies, [])):
+                with contextlib.closing(_native.commit_outputs(outputs, self._copies, [], {})):
                     restore_relative_links(self._link_targets)
             return True
 

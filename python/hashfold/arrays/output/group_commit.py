@@ -1,7 +1,7 @@
 """Lets the writes that wait for one store's lock share a commit, and so its `fsync` calls."""
 
 import os
-from collections.abc import Callable, Set
+from collections.abc import Callable, Mapping, Set
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
@@ -9,7 +9,7 @@ from typing import NamedTuple
 from hashfold import _native
 from hashfold.arrays.output.process_locks import lock_name
 from hashfold.arrays.output.staged_store import rank_key
-from hashfold.arrays.output.staging import lock_output
+from hashfold.arrays.output.staging import Identity, lock_output
 
 
 class StoreChanges(NamedTuple):
@@ -17,6 +17,8 @@ class StoreChanges(NamedTuple):
     replaced_keys: Set[str]
     # The existing metadata of the changed nodes and of their ancestors.
     metadata_keys: Set[str]
+    # By key. The commit fails if another program changes one of these files.
+    identities: Mapping[str, Identity]
 
 
 class CommitRequest(NamedTuple):
@@ -36,6 +38,7 @@ def commit_store_changes(root: Path, *changes: StoreChanges) -> _native.Guard:
         [(item.source, root) for item in changes],
         [item.source / key for item in changes for key in item.replaced_keys],
         [root / key for key in sorted(metadata_keys, key=rank_key, reverse=True)],
+        {root / key: identity for item in changes for key, identity in item.identities.items()},
     )
 
 

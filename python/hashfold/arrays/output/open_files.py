@@ -119,4 +119,4 @@ def keep_inode(path: Path) -> Iterator[None]:
             with path.open("rb") as output:
                 shutil.copyfileobj(output, earlier)
             earlier.truncate()
-            _native.commit_outputs([(link, path)], [], []).close()
+            _native.commit_outputs([(link, path)], [], [], {}).close()

@@ -6,7 +6,7 @@ import hashlib
 import json
 import os
 import uuid
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -41,13 +41,27 @@ from hashfold.arrays.output.staged_store import (
     list_prefixes,
     read_value,
 )
-from hashfold.arrays.output.staging import lock_output, remove_staging_directory
+from hashfold.arrays.output.staging import (
+    Identity,
+    lock_output,
+    read_file_identity,
+    remove_staging_directory,
+)
 from hashfold.errors import ConcurrentWriteError, HashfoldError
 
 
 def list_keys(directory: Path) -> set[str]:
     start = len(f"{directory}/")
     return {f"{parent}/{name}"[start:] for parent, _, names in os.walk(directory) for name in names}
+
+
+def list_metadata_keys(paths: Iterable[str]) -> set[str]:
+    return {f"{path}/{name}".lstrip("/") for path in paths for name in METADATA_NAMES}
+
+
+def list_ancestors(keys: Iterable[str]) -> set[str]:
+    parents = {key.rpartition("/")[0] for key in keys}
+    return {prefix for parent in parents for prefix in list_prefixes(parent)}
 
 
 @functools.lru_cache(256)
@@ -83,6 +97,8 @@ class StagedDirectory(StagedStore):
         self.regions: dict[str, Region] = {}
         # Of a withdrawn template's shared chunks, by key. The directory `base` has those chunks.
         self._shared_regions: dict[str, Region] = {}
+        # By key, from before the last checks.
+        self._identities: dict[str, Identity] = {}
 
     def __str__(self) -> str:
         return str(self._root)
@@ -90,7 +106,9 @@ class StagedDirectory(StagedStore):
     def __getstate__(self) -> dict[str, Any]:
         self._is_exported = True
         local_names = ["_guard", "_retired_entries", "_target_lock", "_template"]
-        return self.__dict__ | dict.fromkeys(local_names) | {"_staged_keys": set()}
+        return (
+            self.__dict__ | dict.fromkeys(local_names) | {"_staged_keys": set(), "_identities": {}}
+        )
 
     def _open_target(self) -> Store:
         # Opening a `LocalStore` would create its directory.
@@ -124,6 +142,13 @@ class StagedDirectory(StagedStore):
                     f"another writer removed {self}/{path} or changed its encoding during this "
                     "write; repeat the write"
                 )
+
+    def record_identities(self) -> None:
+        keys = self._staged_keys | self._deleted_keys
+        # The metadata of any ancestor may yet be consolidated.
+        keys |= list_metadata_keys(list_ancestors(keys) | self.encodings.keys())
+        kept_keys = (key for key in keys if not self.is_cleared(key))
+        self._identities = {key: read_file_identity(self._root / key) for key in kept_keys}
 
     def _check_directory(self) -> None:
         has_template = (self._directory / "template").exists()
@@ -182,14 +207,11 @@ class StagedDirectory(StagedStore):
         for parent in {(source / key).parent for key in replaced_keys}:
             parent.mkdir(parents=True, exist_ok=True)
         record_commit(self._root, source, keys | self._deleted_keys, self.regions)
-        parents = {key.rpartition("/")[0] for key in keys | replaced_keys}
-        metadata_keys = {
-            f"{prefix}/{name}".lstrip("/")
-            for prefix in {prefix for parent in parents for prefix in list_prefixes(parent)}
-            for name in METADATA_NAMES
-            if os.path.exists(f"{self._root}/{prefix}/{name}")
-        }
-        return StoreChanges(source, replaced_keys, metadata_keys)
+        metadata_keys = list_metadata_keys(list_ancestors(keys | replaced_keys))
+        metadata_keys = {key for key in metadata_keys if os.path.exists(self._root / key)}
+        checked_keys = keys | self._deleted_keys | list_metadata_keys(self.encodings)
+        identities = {key: self._identities[key] for key in checked_keys & self._identities.keys()}
+        return StoreChanges(source, replaced_keys, metadata_keys, identities)
 
     def _commit_directory(self, source: Path) -> _native.Guard:
         return commit_store_changes(self._root, self._describe_changes(source))
@@ -283,6 +305,7 @@ class StagedDirectory(StagedStore):
 
     def _prepare_deferred_changes(self) -> StoreChanges:
         self._reopen_target()
+        self.record_identities()
         check_replaced_paths(self._directory)
         self.merge_metadata()
         self.check_fixed_arrays()

@@ -6,28 +6,34 @@ import fcntl
 import os
 import shutil
 import weakref
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Hashable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
 from hashfold import _native
 from hashfold.arrays.output import deferred_writes
 from hashfold.arrays.output.open_files import keep_inode, must_keep_inode
-from hashfold.arrays.output.staging import lock_output, remove_staging_directory
-from hashfold.errors import HashfoldError
+from hashfold.arrays.output.staging import (
+    Identity,
+    lock_output,
+    read_file_identity,
+    remove_staging_directory,
+)
 
 # Each lock takes two file descriptors.
 MAX_LOCKED_FILE_COUNT = 64
 
-Identity = tuple[int, int, int] | None
 
-
-def read_file_identity(path: Path) -> Identity:
+def describe_inheritance(directory: Path) -> Hashable:
+    """Equal for directories whose new files get the same group, mode and ACL."""
+    status, attributes = directory.stat(), None
     try:
-        status = path.stat()
-    except FileNotFoundError:
-        return None
-    return status.st_ino, status.st_size, status.st_mtime_ns
+        names = (name for name in os.listxattr(directory) if not name.startswith("user."))
+        attributes = frozenset((name, os.getxattr(directory, name)) for name in names)
+    except OSError as error:
+        if error.errno not in (errno.ENOTSUP, errno.ENOSYS):
+            return directory
+    return status.st_dev, status.st_gid, status.st_mode, attributes
 
 
 @contextlib.contextmanager
@@ -61,18 +67,19 @@ def resolve_output(path: Path, keeps_contents: bool) -> Path:
     return path
 
 
-def copy_earlier_file(path: Path, staged_path: Path) -> Identity:
-    if identity := read_file_identity(path):
-        shutil.copyfile(path, staged_path)
-    return identity
+def read_earlier_file(path: Path, staged_path: Path, keeps_contents: bool) -> dict[Path, Identity]:
+    """Returns what the commit expects. The choice of `mode="w"` may depend on an absence."""
+    if (identity := read_file_identity(path)) is None:
+        return {path: None}
+    if not keeps_contents:
+        return {}
+    shutil.copyfile(path, staged_path)
+    return {path: identity}
 
 
 def commit_files(staged_paths: Mapping[Path, Path], identities: Mapping[Path, Identity]) -> None:
-    for path, identity in identities.items():
-        if read_file_identity(path) != identity:
-            raise HashfoldError(f"another writer changed {path} during this write; repeat it")
     outputs = [(staged_path, path) for path, staged_path in staged_paths.items()]
-    _native.commit_outputs(outputs, [], []).close()
+    _native.commit_outputs(outputs, [], [], dict(identities)).close()
 
 
 @contextlib.contextmanager
@@ -83,17 +90,16 @@ def stage_files(paths: Sequence[Path], keeps_contents: bool) -> Iterator[list[Pa
         for path in sorted(set(paths))[:MAX_LOCKED_FILE_COUNT]:
             stack.enter_context(exclude_writers(path, keeps_contents))
         # Each takes a file descriptor, so directories whose new files are alike share one.
-        directories: dict[tuple[int, ...], Path] = {}
-        staged_paths, identities = {}, {}
+        directories: dict[Hashable, Path] = {}
+        staged_paths: dict[Path, Path] = {}
+        identities: dict[Path, Identity] = {}
         for index, path in enumerate(dict.fromkeys(paths)):
-            parent = path.parent.stat()
-            if (key := (parent.st_dev, parent.st_gid, parent.st_mode)) not in directories:
+            if (key := describe_inheritance(path.parent)) not in directories:
                 directories[key], guard = _native.create_staging_directory(path)
                 stack.callback(guard.close)
             staged_paths[path] = directories[key] / str(index) / path.name
             staged_paths[path].parent.mkdir(parents=True)
-            if keeps_contents:
-                identities[path] = copy_earlier_file(path, staged_paths[path])
+            identities |= read_earlier_file(path, staged_paths[path], keeps_contents)
         yield [staged_paths[path] for path in paths]
         commit_files(staged_paths, identities)
 
@@ -121,7 +127,7 @@ class DeferredFile:
         path = self._path
         keeps_inode = must_keep_inode(path)
         with exclude_writers(path, keeps_contents):
-            identities = {path: copy_earlier_file(path, self.staged_path)} if keeps_contents else {}
+            identities = read_earlier_file(path, self.staged_path, keeps_contents)
             self.writes = write_file(self.staged_path)
             # A file that is overwritten in place has no earlier inode to return to.
             self._earlier = None if keeps_inode else deferred_writes.EarlierOutput(path, [path])

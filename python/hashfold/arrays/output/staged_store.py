@@ -233,6 +233,9 @@ class StagedStore(Store):
             if read_bytes(self._staged, key) != self._base_documents.get(key)
         }
 
+    def record_identities(self) -> None:
+        """Call it under the lock, before the checks. A later change then fails the commit."""
+
     def check_created_nodes(self) -> None:
         """This write has checked nothing of a node that another writer has created meanwhile."""
         for key in self._staged_keys:

@@ -245,7 +245,9 @@ class ZarrWriter:
             self._write_tiles(get_default_client())
         if isinstance(self.store, StagedDirectory):
             self.store.load_worker_changes()
-        if self.store.lock_target():
+        is_newly_locked = self.store.lock_target()
+        self.store.record_identities()
+        if is_newly_locked:
             self.store.check_created_nodes()
             self._repeat_label_checks()
         self.store.merge_metadata()
