@@ -112,6 +112,40 @@ def test_grib_of_another_writer_agrees_with_its_reader(tmp_path: Path, encoding:
     np.testing.assert_allclose(actual.sortby("latitude", ascending=False).values, expected, 1e-6)
 
 
+@pytest.mark.parametrize("value", [0, 273.5])
+def test_constant_grib_field_of_another_writer_agrees_with_cfgrib(
+    tmp_path: Path, value: float
+) -> None:
+    import rasterio
+
+    profile = {"driver": "GRIB", "count": 1, "height": 31, "width": 16, "crs": "EPSG:4326"}
+    profile |= {"dtype": "float32", "transform": rasterio.Affine(0.5, 0, 10, 0, -0.5, 50)}
+    path = tmp_path / "rain.grib2"
+    with rasterio.open(path, "w", data_encoding="COMPLEX_PACKING", **profile) as image:
+        image.write(np.full((1, 31, 16), value, "f4"))
+    expected = xr.open_dataset(path, engine="cfgrib", indexpath="")
+    assert_same_dataset(hashfold.open_dataset(path), expected)
+
+
+@pytest.mark.parametrize("packing", ["complex", "jpeg"])
+def test_wholly_missing_grib_field_is_nan(tmp_path: Path, packing: str) -> None:
+    import eccodes
+
+    fields = np.stack([np.arange(496.0), np.full(496, 9999)])
+    with (tmp_path / "era5.grib2").open("wb") as file:
+        for index, field in enumerate(fields):
+            message = eccodes.codes_grib_new_from_samples("regular_ll_pl_grib2")
+            eccodes.codes_set_key_vals(message, {"level": 500 + index, "bitmapPresent": 1})
+            eccodes.codes_set(message, "bitsPerValue", 16)
+            eccodes.codes_set_values(message, fields[0])
+            eccodes.codes_set(message, "packingType", f"grid_{packing}")
+            eccodes.codes_set_values(message, field)
+            eccodes.codes_write(message, file)
+            eccodes.codes_release(message)
+    actual = hashfold.open_dataset(tmp_path / "era5.grib2").t.sortby("isobaricInhPa").values
+    np.testing.assert_array_equal(actual.reshape(2, -1), np.where(fields == 9999, np.nan, fields))
+
+
 TILES = {"tiled": True, "blockxsize": 16, "blockysize": 32}
 TIFF_LAYOUTS: list[tuple[str, dict[str, Any]]] = [
     ("uint16", {"compress": "deflate", "predictor": 2, "nodata": 288, **TILES}),
@@ -226,3 +260,73 @@ def test_partitioned_parquet_is_refused_with_a_pattern_that_opens(tmp_path: Path
         hashfold.open_dataset(tmp_path)
     table = hashfold.open_dataset(tmp_path / "**/*.parquet", concat_dim="index")
     assert table.t.values.tolist() == [1, 2, 3]
+
+
+def test_parquet_page_with_a_wrong_checksum_is_refused(tmp_path: Path) -> None:
+    table = pd.DataFrame({"t": np.arange(0.5, 100), "name": [f"station {i}" for i in range(100)]})
+    contents = table.to_parquet(compression=None, row_group_size=30, write_page_checksum=True)
+    (tmp_path / "intact.parquet").write_bytes(contents)
+    assert float(hashfold.open_dataset(tmp_path / "intact.parquet").t.mean()) == 50
+    for name, value in [("t", np.float64(70.5).tobytes()), ("name", b"station 70")]:
+        path = tmp_path / f"{name}.parquet"
+        path.write_bytes(contents.replace(value, bytes([value[0] ^ 1]) + value[1:]))
+        with pytest.raises(hashfold.HashfoldError, match="checksum"):
+            hashfold.open_dataset(path).compute()
+
+
+@pytest.mark.parametrize("name", ["year", "index", None])
+def test_parquet_range_index_is_a_column_like_any_index(tmp_path: Path, name: str | None) -> None:
+    years = pd.RangeIndex(1990, 2000, 2, name=name)
+    for path, index in [("range.parquet", years), ("column.parquet", pd.Index(years.to_numpy()))]:
+        pd.DataFrame({"t": 280.0}, index.rename(name)).to_parquet(tmp_path / path)
+    expected = hashfold.open_dataset(tmp_path / "column.parquet").compute()
+    for _ in ("parsed", "cached"):
+        actual = hashfold.open_dataset(tmp_path / "range.parquet")
+        xr.testing.assert_identical(actual.compute(), expected)
+
+
+@pytest.mark.parametrize(
+    ("dtype", "chunk_sizes"), [("f4", None), ("i4", None), ("f4", [400]), ("i4", [400])]
+)
+def test_unwritten_values_are_missing_through_references(
+    tmp_path: Path, dtype: str, chunk_sizes: list[int] | None
+) -> None:
+    import kerchunk.hdf
+    import netCDF4
+
+    with netCDF4.Dataset(tmp_path / "tas.nc", "w") as file:
+        file.createDimension("time", 1000)
+        file.createVariable("tas", dtype, ("time",), chunksizes=chunk_sizes)[:500] = 280
+    references = kerchunk.hdf.SingleHdf5ToZarr(str(tmp_path / "tas.nc")).translate()
+    (tmp_path / "tas.json").write_text(json.dumps(references))
+    actual = hashfold.open_dataset(tmp_path / "tas.json").tas.values
+    np.testing.assert_array_equal(actual, [280] * 500 + [np.nan] * 500)
+
+
+def test_references_are_neither_stored_nor_opened_from_a_tree(tmp_path: Path) -> None:
+    import kerchunk.hdf
+
+    create_dataset(5).to_netcdf(tmp_path / "tas.nc")
+    references = kerchunk.hdf.SingleHdf5ToZarr(str(tmp_path / "tas.nc")).translate()
+    (tmp_path / "tas.json").write_text(json.dumps(references))
+    with pytest.raises(hashfold.InvalidInputError, match="kerchunk references"):
+        hashfold.store_dataset(tmp_path / "tas.json")
+    url = f"hashfold://{hashfold.store_dataset(tmp_path)}/{tmp_path.name}/tas.json"
+    with pytest.raises(hashfold.InvalidInputError, match="kerchunk references"):
+        hashfold.open_dataset(url)
+
+
+def test_stored_geotiff_keeps_the_metadata_of_its_sidecars(tmp_path: Path) -> None:
+    import rasterio
+
+    path = tmp_path / "scene.tif"
+    profile = {"driver": "GTiff", "count": 1, "height": 2, "width": 2, "dtype": "int16"}
+    profile |= {"transform": rasterio.Affine(1, 0, 10, 0, -1, 50), "nodata": -9999}
+    with rasterio.open(path, "w", profile="BASELINE", tfw="YES", **profile) as image:
+        image.write(np.array([[[-9999, 2800], [2800, 2800]]], "int16"))
+        image.scales = (0.1,)
+    expected = xr.open_dataset(path, engine="rasterio")
+    assert expected.x[0] == 10.5 and expected.band_data.mean() == 280
+    directory_url = f"hashfold://{hashfold.store_dataset(tmp_path)}/{tmp_path.name}/*.tif"
+    for source in (directory_url, hashfold.store_dataset(path)):
+        assert_same_dataset(hashfold.open_dataset(source), expected)

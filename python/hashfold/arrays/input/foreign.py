@@ -6,12 +6,13 @@ import os
 import shutil
 import tempfile
 from collections.abc import Iterator, Mapping
+from pathlib import Path
 from typing import Any
 
 import xarray as xr
 
 from hashfold.arrays.expressions.storage import StoredFile
-from hashfold.arrays.input.versions import open_version
+from hashfold.arrays.input.versions import open_version, read_version
 from hashfold.errors import UnsupportedFormatError
 
 
@@ -25,16 +26,24 @@ def import_reader(module_name: str, file: StoredFile, extra: str) -> Any:
 
 
 @contextlib.contextmanager
-def open_local_copy(file: StoredFile) -> Iterator[str]:
-    """Yields the path of a local file, or of a temporary copy of another."""
+def open_local_copy(
+    file: StoredFile, sidecars: Mapping[str, StoredFile] | None = None
+) -> Iterator[str]:
+    """Yields the path of a local file, or of a temporary copy of another.
+
+    `sidecars` are copied beside that. Their keys are the suffixes that replace the one of `file`.
+    """
     with open_version(file) as stream:
         if file.file_system is None:
             yield file.path
             return
-        with tempfile.NamedTemporaryFile(suffix=os.path.splitext(file.path)[1]) as copy:
-            shutil.copyfileobj(stream, copy)
-            copy.flush()
-            yield copy.name
+        with tempfile.TemporaryDirectory(prefix="hashfold-") as directory:
+            path = os.path.join(directory, "copy" + os.path.splitext(file.path)[1])
+            with open(path, "wb") as copy:
+                shutil.copyfileobj(stream, copy)
+            for suffix, sidecar in (sidecars or {}).items():
+                Path(directory, "copy" + suffix).write_bytes(read_version(sidecar))
+            yield path
 
 
 def read_variable(file: StoredFile, name: str, options: Mapping[str, Any]) -> Any:

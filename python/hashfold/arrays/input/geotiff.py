@@ -11,9 +11,10 @@ import xarray as xr
 from hashfold.arrays.expressions.storage import Chunk, Codec, Encoding, StoredArray, StoredFile
 from hashfold.arrays.input.decoding import read_stored_array
 from hashfold.arrays.input.foreign import import_reader, open_local_copy, read_variable
+from hashfold.arrays.input.sidecars import TIFF_SIGNATURES as TIFF_SIGNATURES
+from hashfold.arrays.input.sidecars import find_sidecars
 from hashfold.errors import UnsupportedFormatError
 
-TIFF_SIGNATURES = (b"II*\0", b"MM\0*", b"II+\0", b"MM\0+")
 # By the value of the tag `Compression`.
 COMPRESSIONS: dict[int, list[Codec]] = {
     1: [],
@@ -103,7 +104,7 @@ def open_geotiff(file: StoredFile, options: Mapping[str, Any]) -> xr.Dataset:
     import_reader("rioxarray", file, "geotiff")
     is_decoded = bool(options.get("mask_and_scale", True))
     with (
-        open_local_copy(file) as path,
+        open_local_copy(file, find_sidecars(file) if file.file_system else None) as path,
         import_reader("rasterio", file, "geotiff").open(path) as image,
         xr.open_dataset(path, engine="rasterio", mask_and_scale=is_decoded) as dataset,
     ):

@@ -1,18 +1,19 @@
 """Opens Parquet files as datasets along `index`. A column's part of a row group is one chunk."""
 
 import functools
+import re
 from collections.abc import Mapping
 from typing import Any
 
 import numpy as np
 import xarray as xr
 
-from hashfold.arrays.array import LazyArray
+from hashfold.arrays.array import LazyArray, convert_to_lazy
 from hashfold.arrays.expressions.nodes import Source
 from hashfold.arrays.expressions.storage import Chunk, Encoding, StoredArray, StoredFile
 from hashfold.arrays.input.foreign import import_reader
-from hashfold.arrays.input.versions import open_version
-from hashfold.errors import UnsupportedFormatError
+from hashfold.arrays.input.versions import open_version, read_version
+from hashfold.errors import InvalidInputError, UnsupportedFormatError
 
 DIMENSION = "index"
 PHYSICAL_TYPES = {
@@ -23,11 +24,39 @@ PHYSICAL_TYPES = {
     "DOUBLE": "float64",
 }
 COMPRESSIONS = ("gzip", "snappy", "uncompressed", "zstd")
+# In Thrift's compact protocol, the fields 1 to 4 of a `PageHeader`. The optional fourth is `crc`.
+CHECKSUM_HEADER = re.compile(rb"(\x15[\x80-\xff]{0,4}[\x00-\x7f]){4}")
+CHECKSUM_HEADER_BYTES = 24
+
+
+def create_reader(file: StoredFile, stream: Any) -> Any:
+    parquet = import_reader("pyarrow.parquet", file, "parquet")
+    return parquet.ParquetFile(stream, page_checksum_verification=True)
+
+
+def find_first_page(column: Any) -> int:
+    """The offset of a column chunk."""
+    return min(filter(None, [column.dictionary_page_offset, column.data_page_offset]), default=0)
+
+
+def verify_checksums(file: StoredFile, reader: Any, name: str, index: int, offset: int) -> None:
+    """Reads the leaf column `index` if its page at `offset` has a CRC, which the kernels ignore."""
+    if not CHECKSUM_HEADER.match(read_version(file, offset, offset + CHECKSUM_HEADER_BYTES)):
+        return
+    for group_index in range(reader.num_row_groups):
+        try:
+            reader.reader.read_row_group(group_index, [index])
+        except OSError as error:
+            if "checksum" not in str(error):
+                raise
+            raise InvalidInputError(
+                f"{name} is corrupt in row group {group_index} of {file.path}: {error}"
+            ) from error
 
 
 def read_column(file: StoredFile, name: str, index: int, group_index: int) -> Any:
     with open_version(file) as stream:
-        reader = import_reader("pyarrow.parquet", file, "parquet").ParquetFile(stream)
+        reader = create_reader(file, stream)
         return reader.reader.read_row_group(group_index, [index])[name].to_numpy()
 
 
@@ -46,7 +75,7 @@ def load_column(column: Any, types: Any) -> Any:
 
 
 def index_column(file: StoredFile, reader: Any, name: str, dtype: np.dtype[Any]) -> Any:
-    metadata, parts = reader.metadata, []
+    metadata, parts = reader.metadata, list[LazyArray]()
     index = reader.reader.column_paths.index([name])
     groups = [metadata.row_group(item) for item in range(metadata.num_row_groups)]
     columns = [group.column(index) for group in groups]
@@ -69,9 +98,9 @@ def index_column(file: StoredFile, reader: Any, name: str, dtype: np.dtype[Any])
             "compression": compression,
             "is_optional": is_optional,
         }
-        offset = min(
-            filter(None, [column.dictionary_page_offset, column.data_page_offset]), default=0
-        )
+        offset = find_first_page(column)
+        if group.num_rows > 0 and not parts:
+            verify_checksums(file, reader, name, index, offset)
         chunks = {(0,): Chunk(file, offset, column.total_compressed_size)}
         shape, encoding = (group.num_rows,), Encoding(dtype, ({"parquet": codec},))
         read_values = functools.partial(read_column, file, name, index, group_index)
@@ -83,15 +112,26 @@ def index_column(file: StoredFile, reader: Any, name: str, dtype: np.dtype[Any])
     return np.concatenate(parts) if parts else np.zeros(0, dtype)
 
 
+def list_range_indexes(schema: Any, row_count: int) -> dict[str, Any]:
+    """pandas stores a `RangeIndex` only in the metadata. It is named as a column would be."""
+    indexes = {}
+    for item in (schema.pandas_metadata or {}).get("index_columns", []):
+        if isinstance(item, dict) and item["kind"] == "range":
+            name, labels = item["name"], range(item["start"], item["stop"], item["step"])
+            # The metadata outlasts a selection of rows, and pyarrow then ignores it too.
+            if len(labels) == row_count and not (name is None and labels == range(row_count)):
+                name = "__index_level_0__" if name is None or name in schema.names else str(name)
+                indexes[name] = np.arange(labels.start, labels.stop, labels.step, dtype=np.int64)
+    return indexes
+
+
 def open_parquet(file: StoredFile, options: Mapping[str, Any]) -> xr.Dataset:
     """Columns of other types than numbers and booleans are loaded, as coordinates."""
-    parquet, types = (
-        import_reader(f"pyarrow.{name}", file, "parquet") for name in ("parquet", "types")
-    )
+    types = import_reader("pyarrow.types", file, "parquet")
     dropped = np.ravel(options.get("drop_variables", [])).tolist()
     variables, coordinates = {}, {}
     with open_version(file) as stream:
-        reader = parquet.ParquetFile(stream)
+        reader = create_reader(file, stream)
         for field in (field for field in reader.schema_arrow if field.name not in dropped):
             tests = (types.is_boolean, types.is_integer, types.is_float32, types.is_float64)
             if field.name != DIMENSION and any(test(field.type) for test in tests):
@@ -100,4 +140,8 @@ def open_parquet(file: StoredFile, options: Mapping[str, Any]) -> xr.Dataset:
             else:
                 column = reader.read([field.name])[field.name]
                 coordinates[field.name] = (DIMENSION, load_column(column, types))
+        indexes = list_range_indexes(reader.schema_arrow, reader.metadata.num_rows)
+    for name, labels in indexes.items():
+        if name not in dropped:
+            variables[name] = (DIMENSION, labels if name == DIMENSION else convert_to_lazy(labels))
     return xr.Dataset(variables, coordinates)

@@ -10,12 +10,33 @@ from fsspec.implementations import reference
 
 from hashfold import _native
 from hashfold.arrays.expressions.storage import Chunk, StoredFile
-from hashfold.arrays.input.file_systems import NodeFileSystem
+from hashfold.arrays.input.file_systems import NodeFileSystem, TreeFileSystem
 from hashfold.arrays.input.listing import LOCAL_FILE_SYSTEM, Matcher, convert_read_errors
+from hashfold.arrays.input.netcdf import HDF5_SIGNATURE
 from hashfold.arrays.input.versions import read_version
 from hashfold.errors import InvalidInputError
 
 ROOT_PATH = "references"
+
+
+def is_reference_file(file: StoredFile) -> bool:
+    """Whether `file` is named `*.json`, and describes a Zarr group as kerchunk does."""
+    if not file.path.lower().endswith(".json"):
+        return False
+    try:
+        match json.loads(read_version(file)):
+            case {"version": _, "refs": _} | {".zgroup": _} | {"zarr.json": _}:
+                return True
+    except ValueError:
+        pass
+    return False
+
+
+def create_storage_error(file: StoredFile) -> InvalidInputError:
+    return InvalidInputError(
+        f"{file.path} holds kerchunk references, whose data would not be part of a stored tree; "
+        "store the files that they name, or open the references by their path or URL"
+    )
 
 
 class ReferenceFileSystem(NodeFileSystem):
@@ -25,6 +46,9 @@ class ReferenceFileSystem(NodeFileSystem):
 
     def __init__(self, file: StoredFile, storage_options: Mapping[str, Any]) -> None:
         super().__init__()
+        # Its URLs would name whatever the reader's machine has at those paths.
+        if isinstance(file.file_system, TreeFileSystem):
+            raise create_storage_error(file)
         contents = read_version(file)
         self._version = _native.hash_blob(contents)
         # This only expands the templates, and reads no file.
@@ -48,6 +72,14 @@ class ReferenceFileSystem(NodeFileSystem):
                 raise InvalidInputError(f"the reference {url!r} does not name one file")
             self._targets[url] = files[0]
         return self._targets[url]
+
+    def has_netcdf_target(self) -> bool:
+        """Judges by the first original file. References that name none are taken for NetCDF."""
+        urls = (item[0] for item in self._references.values() if isinstance(item, list | tuple))
+        if (url := next(urls, None)) is None:
+            return True
+        header = read_version(self._find_target(url), 0, len(HDF5_SIGNATURE))
+        return header.startswith((b"CDF", HDF5_SIGNATURE))
 
     def locate_chunk(self, file: StoredFile) -> Chunk:
         """In the original file, unless the references include the contents."""

@@ -28,7 +28,14 @@ from hashfold.arrays.input.listing import (
     find_local_entry,
     list_files,
 )
-from hashfold.arrays.input.versions import create_change_error, is_version_final, select_final_files
+from hashfold.arrays.input.references import create_storage_error, is_reference_file
+from hashfold.arrays.input.sidecars import HIDDEN_PREFIX, TIFF_SIGNATURES, find_sidecars
+from hashfold.arrays.input.versions import (
+    create_change_error,
+    is_version_final,
+    read_version,
+    select_final_files,
+)
 from hashfold.arrays.planning.collector import pause_collector
 from hashfold.client import Client, get_default_client
 from hashfold.errors import ForbiddenError, InvalidInputError
@@ -39,6 +46,8 @@ BATCH_BYTES = 1 << 30
 BATCH_LENGTH = 1024
 # Hashes are saved, and credentials renewed, after this many objects.
 INGEST_LENGTH = 8192
+# Searching beside each file of these formats would cost requests, and permission to list.
+OTHER_EXTENSIONS = (".grb2", ".grib", ".grib2", ".h5", ".nc", ".nc3", ".nc4", ".parquet")
 
 
 def split_into_batches(files: Sequence[StoredFile]) -> Iterator[list[StoredFile]]:
@@ -192,6 +201,27 @@ def list_matched_files(matches: Sequence[Match], root: str) -> dict[str, StoredF
     return files
 
 
+@convert_read_errors()
+def collect_sidecars(files: Iterable[StoredFile]) -> dict[str, StoredFile]:
+    """The other files that a stored copy of `files` needs, by the hidden paths that they get.
+
+    Kerchunk references are refused, since they need files in any location.
+    """
+    sidecars = {}
+    for file in files:
+        if is_reference_file(file):
+            raise create_storage_error(file)
+        directory, name = posixpath.split(file.path)
+        stem, extension = posixpath.splitext(name)
+        if (
+            extension.lower() not in OTHER_EXTENSIONS
+            and read_version(file, 0, 4) in TIFF_SIGNATURES
+        ):
+            for suffix, sidecar in find_sidecars(file).items():
+                sidecars[posixpath.join(directory, HIDDEN_PREFIX + stem + suffix)] = sidecar
+    return sidecars
+
+
 def store_dataset(
     paths: StrPath | Iterable[StrPath], *, storage_options: Mapping[str, Any] | None = None
 ) -> str:
@@ -201,8 +231,10 @@ def store_dataset(
     stores below their common directory, so its hash does not depend on where they were.
     """
     matches, client = expand_paths(paths, storage_options), get_default_client()
+    sidecars = collect_sidecars(match.file for match in matches if match.file)
     root = posixpath.commonpath([posixpath.dirname(normalize_path(item.path)) for item in matches])
     files = list_matched_files(matches, root)
+    files |= {posixpath.relpath(normalize_path(path), root): x for path, x in sidecars.items()}
     hashes = upload_local_files([file for file in files.values() if not file.file_system], client)
     local_matches = [item for item in matches if isinstance(item.file_system, LocalFileSystem)]
     # A directory that was replaced during its listing may have files that the listing lacks.

@@ -26,7 +26,7 @@ class SnapshotStore(Store):
 
     def __init__(self, file_system: AbstractFileSystem, path: str) -> None:
         super().__init__(read_only=True)
-        self._file_system, self.path = file_system, path
+        self.file_system, self.path = file_system, path
         self._token = object()
         # `None` for a key that is absent.
         self._files: dict[str, StoredFile | None] = {}
@@ -48,14 +48,14 @@ class SnapshotStore(Store):
         path = self._get_path(prefix)
         return {
             file.path.lstrip("/").removeprefix(path.lstrip("/")).lstrip("/"): file
-            for file in list_files(self._file_system, path)
+            for file in list_files(self.file_system, path)
         }
 
     def check_absence(self, name: str, inner_key: str) -> None:
         """Fails if a chunk of the array `name` was written since. Each plan lists it once."""
         if (listings := plan_listings.get()) is not None:
             if (self._token, name) not in listings:
-                self._file_system.invalidate_cache()
+                self.file_system.invalidate_cache()
                 listings[self._token, name] = self._list_files(name)
             if file := listings[self._token, name].get(inner_key):
                 raise create_change_error(file)
@@ -79,7 +79,7 @@ class SnapshotStore(Store):
             return self._listings[name].get(inner_key)
         if key not in self._files:
             try:
-                file = find_entry(self._file_system, self._get_path(key))
+                file = find_entry(self.file_system, self._get_path(key))
             except (FileNotFoundError, NotADirectoryError):
                 file = None
             self._files.setdefault(key, file)
@@ -127,7 +127,7 @@ class SnapshotStore(Store):
         """Only the directories, since nothing else can be a member of a group."""
         path = self._get_path(prefix.strip("/"))
         for pattern in ("*", ".*"):
-            for match in await asyncio.to_thread(match_names, self._file_system, path, pattern):
+            for match in await asyncio.to_thread(match_names, self.file_system, path, pattern):
                 name = match.path.rpartition("/")[2]
                 if match.file is None and not name.startswith(INTERNAL_PREFIXES):
                     yield name

@@ -25,7 +25,11 @@ from hashfold.arrays.expressions.storage import (
     StoredArray,
     StoredFile,
 )
-from hashfold.arrays.input.conventions import MARKER_ATTRIBUTES, RANGE_ATTRIBUTES
+from hashfold.arrays.input.conventions import (
+    DEFAULT_FILL_VALUES,
+    MARKER_ATTRIBUTES,
+    RANGE_ATTRIBUTES,
+)
 from hashfold.arrays.input.icechunk_input import ROOT_PATH, IcechunkFileSystem
 from hashfold.arrays.input.icechunk_session import has_repository, open_repository
 from hashfold.arrays.input.references import ReferenceFileSystem
@@ -178,9 +182,17 @@ class ChunkListing:
         self.absent = [item for item in np.ndindex(*grid) if encode_key(item) not in self.files]
         self.summary = f"{len(self.absent)} of the {math.prod(grid)} chunks of {path} are absent"
         is_interrupted = any(name.endswith(PARTIAL_SUFFIXES) for name in self.files)
-        self.has_missing_chunks = bool(self.absent) and is_interrupted
+        # NetCDF stores every chunk that was written, whatever its values.
+        self.is_unwritten = (
+            bool(self.absent)
+            and isinstance(store.file_system, ReferenceFileSystem)
+            and store.file_system.has_netcdf_target()
+        )
+        self.has_missing_chunks = bool(self.absent) and (is_interrupted or self.is_unwritten)
         self.lost_chunk = self._find_lost_chunk() if self.absent else None
-        reason = self._find_evidence_of_loss(array) if self.absent else None
+        reason = (
+            self._find_evidence_of_loss(array) if self.absent and not self.is_unwritten else None
+        )
         self.ambiguity = reason and f"{self.summary}, and {reason}"
 
     def _find_lost_chunk(self) -> Coordinates | None:
@@ -231,9 +243,9 @@ def index_zarr_array(store: SnapshotStore, array: Any) -> StoredArray:
     path, listing = f"{store.path}/{array.path}", ChunkListing(store, array)
     files, chunk_shape = listing.files, listing.chunk_shape
     if listing.absent and not listing.ambiguity:
-        meaning = (
-            "missing after an interrupted write" if listing.has_missing_chunks else "the fill value"
-        )
+        is_missing = listing.has_missing_chunks
+        meaning = "missing after an interrupted write" if is_missing else "the fill value"
+        meaning = "missing" if listing.is_unwritten else meaning
         warnings.warn(f"{listing.summary}, and read as {meaning}", stacklevel=2)
 
     def find_file(coordinates: Coordinates) -> StoredFile | None:
@@ -281,10 +293,13 @@ def index_zarr_array(store: SnapshotStore, array: Any) -> StoredArray:
             )
         return chunk
 
+    fill_value = array.fill_value
+    if fill_value is None and listing.is_unwritten:
+        fill_value = DEFAULT_FILL_VALUES.get(dtype.name)
     return StoredArray(
         tuple(array.shape[axis] for axis in order),
         tuple(chunk_shape[axis] for axis in order),
-        Encoding(dtype, tuple(codecs), float(array.fill_value or 0)),
+        Encoding(dtype, tuple(codecs), float(fill_value or 0)),
         find_stored_chunk,
         array.basename,
         functools.partial(array.__getitem__, ...),
@@ -295,10 +310,12 @@ def index_zarr_array(store: SnapshotStore, array: Any) -> StoredArray:
 
 
 class ZarrContainer:
-    has_default_fill_values = False
-
-    def __init__(self, store: SnapshotStore, group: Any, dataset: xr.Dataset) -> None:
+    def __init__(
+        self, store: SnapshotStore, group: Any, dataset: xr.Dataset, is_netcdf: bool
+    ) -> None:
+        """With `is_netcdf`, `store` consists of references to NetCDF files."""
         self._store, self._group, self.path, self.dataset = store, group, store.path, dataset
+        self.has_default_fill_values = is_netcdf
 
     def index_variable(self, name: str) -> StoredArray:
         return index_zarr_array(self._store, self._group[name])
@@ -364,5 +381,6 @@ def open_zarr(
         ) from None
     options |= {"consolidated": False, "decode_cf": False, "create_default_indexes": False}
     with xr.open_dataset(store, engine="zarr", **options) as dataset:
-        yield ZarrContainer(store, group, dataset)
+        is_netcdf = isinstance(file_system, ReferenceFileSystem) and file_system.has_netcdf_target()
+        yield ZarrContainer(store, group, dataset, is_netcdf)
     store.check_metadata()
