@@ -55,7 +55,7 @@ impl Client {
         let HashedPath { handle, objects } = tree.map_err(ClientError::InvalidInput)?;
         let hashes: Vec<_> = files.iter().map(|(_, blob)| blob.hash).collect();
         // The node refuses a new tree whose entry is missing.
-        self.query_missing_objects(&hashes, true).await?;
+        self.find_objects_to_send(&hashes, true).await?;
         self.store_objects(objects, true, None).await.map(|()| handle)
     }
 }

@@ -172,8 +172,8 @@ impl Client {
         self.store_paths(paths, true).await
     }
 
-    /// Without `confirms_copies`, what the tenant already has is left alone. That suffices for a
-    /// job's inputs, and an auditor may do it.
+    /// Without `confirms_copies`, the job's inputs that the tenant already has are left alone, which
+    /// an auditor may do. The copies of an upload are always confirmed.
     pub async fn store_paths(
         &self,
         paths: &[PathBuf],
@@ -230,8 +230,7 @@ impl Client {
         self.store_objects(objects, false, None).await
     }
 
-    /// With `confirms_copies`, an object that is already stored gets three live copies too. A job
-    /// does not wait for that, since its acceptance protects its inputs. `graph` reads the objects.
+    /// See [`Self::find_objects_to_send`] for `confirms_copies`. `graph` reads the objects.
     pub(crate) async fn store_objects(
         &self,
         mut objects: Vec<LocalObject>,
@@ -259,7 +258,7 @@ impl Client {
         graph: Option<&GraphFile<'_>>,
     ) -> Result<()> {
         let hashes: Vec<_> = objects.iter().map(|object| object.handle.hash).collect();
-        let missing_hashes = self.query_missing_objects(&hashes, confirms_copies).await?;
+        let missing_hashes = self.find_objects_to_send(&hashes, confirms_copies).await?;
         if missing_hashes.is_empty() {
             return Ok(());
         }
@@ -309,7 +308,17 @@ impl Client {
         self.query_missing_objects(hashes, false).await
     }
 
-    pub(crate) async fn query_missing_objects(
+    /// Those of `hashes` that must be sent. The others regain their full redundancy, unless they are a
+    /// job's inputs and `confirms_copies` is false: the job's acceptance protects those.
+    pub(crate) async fn find_objects_to_send(
+        &self,
+        hashes: &[Hash],
+        confirms_copies: bool,
+    ) -> Result<Set<Hash>> {
+        self.query_missing_objects(hashes, confirms_copies || !self.sends_inputs).await
+    }
+
+    async fn query_missing_objects(
         &self,
         hashes: &[Hash],
         confirms_copies: bool,
@@ -326,9 +335,10 @@ impl Client {
         Ok(run_concurrently(queries, 4).await?.into_iter().flatten().collect())
     }
 
-    /// Fails with [`ErrorCode::UnknownObjects`] unless a job could name all of `hashes`.
+    /// Restores the full redundancy of `hashes`. Fails with [`ErrorCode::UnknownObjects`] unless a job
+    /// could name all of them.
     pub async fn check_stored_objects(&self, hashes: &[Hash]) -> Result<()> {
-        let missing_hashes = self.for_job_inputs().find_missing_objects(hashes).await?;
+        let missing_hashes = self.for_job_inputs().find_objects_to_send(hashes, true).await?;
         let Some(hash) = hashes.iter().find(|hash| missing_hashes.contains(*hash)) else {
             return Ok(());
         };

@@ -10,8 +10,9 @@ mod common;
 #[path = "objects/destinations.rs"]
 mod destinations;
 
-use common::{Cluster, generate_bytes, get_text, hash_blob};
+use common::{Cluster, disk::find_copies, generate_bytes, get_text, graph::GraphText, hash_blob};
 use hashfold_client::{Client, Progress, hash_paths};
+use serde_json::json;
 use std::ffi::OsStr;
 use std::fs;
 use std::io::Read;
@@ -131,6 +132,33 @@ async fn an_append_or_a_change_to_sent_bytes_fails_the_upload() {
         let error = client.put_paths(std::slice::from_ref(&path)).await.unwrap_err().to_string();
         assert!(error.ends_with("input: the file changed during the upload"), "{error}");
     }
+}
+
+#[test]
+fn upload_restores_the_copies_of_stored_files_and_hashes() {
+    let cluster = Cluster::start(5);
+    let contents = [1, 2].map(|seed| generate_bytes(10_000, seed));
+    cluster.workspace.write_file("file", &contents[0]);
+    cluster.workspace.write_file("stored", &contents[1]);
+    let hashes = ["file", "stored"].map(|path| put_path(&cluster, path));
+    let mut graph = GraphText::new();
+    graph.add_line(json!({"name": "file", "file": "file"}));
+    graph.add_line(json!({"name": "stored", "hash": hashes[1]}));
+    graph.add_step("output", "checksum", &["file", "stored"]);
+    graph.write_file(&cluster.workspace, "graph.jsonl");
+    let list_holders = |bytes: &[u8]| {
+        let has_copy = |index: &usize| {
+            !find_copies(&cluster.get_node(*index).data_directory, bytes).is_empty()
+        };
+        Vec::from_iter((0..5).filter(has_copy))
+    };
+    // Two sets of three among five nodes share one.
+    let other_holders = list_holders(&contents[1]);
+    let node = list_holders(&contents[0]).into_iter().find(|n| other_holders.contains(n)).unwrap();
+    cluster.kill_nodes(&[node]);
+    cluster.wipe_node(node);
+    cluster.expect_success(&["upload", "graph.jsonl", "-o", "uploaded.jsonl"]);
+    assert!(contents.iter().all(|bytes| list_holders(bytes).len() >= 3));
 }
 
 #[test]

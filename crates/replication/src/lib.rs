@@ -26,7 +26,7 @@ pub use objects::{FencingToken, Grant, GrantState, UNKNOWN_PIN};
 pub use placement::{PREVIOUS_VIEW_RETENTION, is_development_cluster};
 pub use quorum::split_by_size;
 pub use records::TableId;
-pub use repair::RepairTracker;
+pub use repair::{Availability, RepairTracker};
 pub use slow_nodes::SpeedMonitor;
 pub use transfer::TransferMeter;
 pub use types::{

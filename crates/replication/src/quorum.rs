@@ -20,7 +20,7 @@ use tokio::{sync::Semaphore, time::Instant};
 const MAX_MESSAGE_BYTES: u64 = 2 << 20;
 const MESSAGES_IN_FLIGHT_PER_NODE: usize = 4;
 /// Bounds the walk along the preference order in a large, mostly unreachable cluster.
-const MAX_ATTEMPTS_PER_ITEM: usize = 24;
+pub const MAX_ATTEMPTS_PER_ITEM: usize = 24;
 /// After this long without an acknowledgement, no further node is tried.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(20);
 /// A node is slow when it has not answered for this long after the others have.

@@ -201,7 +201,7 @@ impl Client {
             hashes.extend(listed.iter().map(|object| cache.find_hash(object)));
         }
         let known_hashes: Vec<_> = hashes.iter().flatten().copied().collect();
-        let missing_hashes = self.query_missing_objects(&known_hashes, confirms_copies).await?;
+        let missing_hashes = self.find_objects_to_send(&known_hashes, confirms_copies).await?;
         let is_stored =
             |index: &usize| hashes[*index].is_some_and(|h| !missing_hashes.contains(&h));
         let indexes: Vec<_> = (0..objects.len()).filter(|index| !is_stored(index)).collect();
@@ -211,7 +211,7 @@ impl Client {
         if !empty_indexes.is_empty() {
             let blob = Object::from_blob(Vec::new());
             empty_indexes.iter().for_each(|index| hashes[*index] = Some(blob.handle().hash));
-            self.upload_objects(vec![blob.into()]).await?;
+            self.store_objects(vec![blob.into()], confirms_copies, None).await?;
         }
         let new_objects: Vec<_> = indexes.iter().map(|index| objects[*index].1.clone()).collect();
         let state = Mutex::new((caches, hashes));

@@ -29,9 +29,13 @@ impl<'a> DomainCounts<'a> {
 impl ClusterView {
     /// Whether the members that satisfy `predicate` suffice for a stripe of `code`, at any position.
     pub fn can_hold_stripe(&self, code: StripeCode, predicate: impl Fn(&Member) -> bool) -> bool {
+        self.count_shard_holders(code, predicate) == code.get_shard_count()
+    }
+
+    fn count_shard_holders(&self, code: StripeCode, predicate: impl Fn(&Member) -> bool) -> usize {
         let mut domains = DomainCounts::new(code);
-        let mut admitted = self.members.iter().filter(|m| predicate(m) && domains.admit_member(m));
-        admitted.nth(code.get_shard_count() - 1).is_some()
+        let admitted = self.members.iter().filter(|m| predicate(m) && domains.admit_member(m));
+        admitted.take(code.get_shard_count()).count()
     }
 
     /// One node for each shard: the first members in the order of `position` that satisfy `predicate`,
@@ -42,19 +46,30 @@ impl ClusterView {
         code: StripeCode,
         predicate: impl Fn(&Member) -> bool,
     ) -> Option<NodeList> {
-        self.can_hold_stripe(code, &predicate).then_some(())?;
+        let nodes = self.select_available_shard_holders(position, code, predicate);
+        (nodes.len() == code.get_shard_count()).then_some(nodes)
+    }
+
+    /// Like [`Self::select_shard_holders`], but returns fewer nodes if there are too few.
+    pub fn select_available_shard_holders(
+        &self,
+        position: Position,
+        code: StripeCode,
+        predicate: impl Fn(&Member) -> bool,
+    ) -> NodeList {
+        let count = self.count_shard_holders(code, &predicate);
         let (before, after) = self.ring.points.split_at(self.find_segment(position));
         let (mut nodes, mut domains) = (NodeList::new(), DomainCounts::new(code));
         for member in after.iter().chain(before).map(|(_, offset)| &self.members[*offset as usize])
         {
+            if nodes.len() == count {
+                break;
+            }
             if !nodes.contains(&member.index) && predicate(member) && domains.admit_member(member) {
                 nodes.push(member.index);
-                if nodes.len() == code.get_shard_count() {
-                    return Some(nodes);
-                }
             }
         }
-        None
+        nodes
     }
 
     /// Whether `nodes` are distinct holders for all shards of `code`, within the limit for a domain.

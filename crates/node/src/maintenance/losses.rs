@@ -24,6 +24,8 @@ pub(crate) struct Losses {
     unreachable_segments: Vec<HashRange>,
     /// The registry's lost segments.
     lost_ranges: HashRangeSet,
+    /// The lost segments that the operator has not acknowledged, including the new ones.
+    unacknowledged_ranges: HashRangeSet,
     unacknowledged_count: u64,
 }
 
@@ -108,6 +110,7 @@ impl Losses {
         Self {
             lost_ranges: registry.lost_segments.iter().copied().collect(),
             lost_disk_count: view.stability().iterate_lost_nodes().count() as u64,
+            unacknowledged_ranges: unacknowledged.clone().copied().collect(),
             unacknowledged_count: Set::from_iter(unacknowledged).len() as u64,
             new_lost_segments,
             unreachable_segments: find_segments(&view, true),
@@ -143,6 +146,11 @@ impl Losses {
     /// Whether all holders of `position` were lost at some time.
     pub fn was_lost(&self, position: Position) -> bool {
         self.lost_ranges.contains(position)
+    }
+
+    /// Whether `position` is lost, and the operator has not given up its records.
+    pub fn is_unacknowledged(&self, position: Position) -> bool {
+        self.unacknowledged_ranges.contains(position)
     }
 
     /// Whether an acknowledged write to `position` may be gone.

@@ -77,9 +77,18 @@ impl Retention {
             let modules = blobs.iter().filter(|(blob, _)| blob.bytes().starts_with(MODULE_HEADER));
             let modules: Vec<_> =
                 modules.map(|(blob, position)| (blob.handle(), *position)).collect();
-            self.replication
-                .store_granted_objects(&uploader.create_grant(guard.epoch), blobs)
-                .await?;
+            let (select_grant, mut batches) =
+                (self.create_grant_selector(uploader, guard.epoch), Vec::<(Grant, Vec<_>)>::new());
+            for (blob, position) in blobs {
+                let grant = select_grant(Some(blob.handle().hash));
+                match batches.iter_mut().find(|(known, _)| *known == grant) {
+                    Some((_, batch)) => batch.push((blob, position)),
+                    None => batches.push((grant, vec![(blob, position)])),
+                }
+            }
+            for (grant, batch) in batches {
+                self.replication.store_granted_objects(&grant, batch).await?;
+            }
             for (module, position) in modules {
                 self.worker.start_precompilation(tenant, module, position);
             }
@@ -101,7 +110,8 @@ impl Retention {
         let guard = self.create_blob_guard(uploader, expected.hash).await?;
         // Without a hash no tombstone can be read yet, so any after `client_epoch` must revoke it.
         let unchecked_epoch = uploader.client_epoch.filter(|_| expected.hash.is_none());
-        let grant = uploader.create_grant(guard.epoch.min(unchecked_epoch.unwrap_or(u64::MAX)));
+        let epoch = guard.epoch.min(unchecked_epoch.unwrap_or(u64::MAX));
+        let grant = self.create_grant_selector(uploader, epoch)(expected.hash);
         let mut header = Vec::new();
         let body = body.inspect_ok(|bytes| {
             header.extend(bytes.iter().copied().take(MODULE_HEADER.len() - header.len()))
@@ -122,11 +132,26 @@ impl Retention {
     ) -> Result<Handle, StoreError> {
         let (handle, started_at) = (location.handle, Instant::now());
         let guard = self.create_upload_guard(uploader, [handle.hash]).await?;
-        let grant = uploader.create_grant(guard.epoch);
+        let grant = self.create_grant_selector(uploader, guard.epoch)(Some(handle.hash));
         for result in self.replication.persist_objects(grant, vec![location]).await {
             result.map_err(convert_error)?;
         }
         self.confirm_upload(uploader, guard, &[handle], started_at).await.map(|()| handle)
+    }
+
+    /// Returns a function from a blob's hash, if that is known, to its grant. An input may replace an
+    /// upload whose record is lost, and must then outlast its job. The log has every uploaded tree.
+    fn create_grant_selector(
+        &self,
+        uploader: Uploader,
+        epoch: u64,
+    ) -> impl Fn(Option<Hash>) -> Grant {
+        let Uploader { tenant, is_input, .. } = uploader;
+        let predicate = is_input.then(|| self.storage.create_hidden_upload_predicate(tenant));
+        move |hash| match predicate.as_ref().is_some_and(|may_be_upload| may_be_upload(hash)) {
+            true => Grant::for_possible_upload(tenant, epoch),
+            false => uploader.create_grant(epoch),
+        }
     }
 
     /// A grant or root of an older epoch than a confirmed deletion would not withstand a delayed

@@ -24,7 +24,11 @@ struct RestorationState {
 
 /// The latest restoration of one run. It stops when the last clone is dropped.
 #[derive(Clone, Default)]
-pub(crate) struct InputRestoration(Arc<Mutex<Option<RestorationTask>>>);
+pub(crate) struct InputRestoration {
+    task: Arc<Mutex<Option<RestorationTask>>>,
+    /// The hashes that workers have missed so far.
+    missed_hashes: Arc<Mutex<Set<Hash>>>,
+}
 
 struct RestorationTask {
     state: watch::Receiver<RestorationState>,
@@ -33,7 +37,7 @@ struct RestorationTask {
 
 impl InputRestoration {
     fn find_running_state(&self) -> Option<watch::Receiver<RestorationState>> {
-        let state = self.0.lock().as_ref()?.state.clone();
+        let state = self.task.lock().as_ref()?.state.clone();
         let has_ended = state.borrow().has_ended;
         (!has_ended).then_some(state)
     }
@@ -130,7 +134,13 @@ impl Storage {
     ) -> bool {
         let Ok(Some(entry)) = self.control.get_job(job) else { return false };
         let Some(coverage) = find_input_packs(&entry).cloned() else {
-            return self.restore_job_objects(job, missing_hashes).await;
+            // Most misses are of values that the run recomputes at once, and must not wait for a pack.
+            let mut hashes = missing_hashes.to_vec();
+            if !hashes.is_empty() && !self.may_have_lost_replicas() {
+                let mut missed_hashes = restoration.missed_hashes.lock();
+                hashes.retain(|hash| !missed_hashes.insert(*hash));
+            }
+            return self.restore_job_objects(job, &hashes).await;
         };
         let listing = self.archive.list_lost_objects(&coverage, entry.spec.tenant, missing_hashes);
         let lost_hashes = listing.await.unwrap_or_default();
@@ -146,7 +156,7 @@ impl Storage {
             watch::channel(RestorationState { pending_hashes, ..Default::default() });
         let cancellation = CancellationToken::new();
         let _cancellation = cancellation.clone().drop_guard();
-        *restoration.0.lock() = Some(RestorationTask { state, _cancellation });
+        *restoration.task.lock() = Some(RestorationTask { state, _cancellation });
         let (archive, token) = (self.archive.clone(), self.read_pack_token(&entry));
         self.tasks.spawn(async move {
             let report_blobs = |hashes: Vec<Hash>| {

@@ -11,6 +11,8 @@ use std::time::Duration;
 const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// A job's packs may have been unreadable for a while.
 const RESTORATION_RETRY_INTERVAL: Duration = Duration::from_secs(3600);
+/// Nodes that are only down usually return within this time, and a request restores what it needs.
+const UNREACHABLE_OBJECT_DELAY: Duration = Duration::from_secs(3600);
 
 impl Storage {
     /// Those of `hashes` that have no copy left, or no record in a segment that was lost. A pack
@@ -108,16 +110,22 @@ impl Storage {
     /// Restores the objects that repair reports as missing, before their packs expire.
     pub(crate) async fn restore_missing_objects(self) {
         let mut attempt_times = BTreeMap::<Hash, tokio::time::Instant>::new();
+        let mut report_times = BTreeMap::<Hash, tokio::time::Instant>::new();
         loop {
             tokio::time::sleep(CHECK_INTERVAL).await;
             attempt_times.retain(|_, time| time.elapsed() < RESTORATION_RETRY_INTERVAL);
             let mut objects = self.replication.list_missing_objects(usize::MAX);
+            let now = tokio::time::Instant::now();
+            let get_time = |hash: &Hash| report_times.get(hash).copied().unwrap_or(now);
+            report_times = objects.iter().map(|(hash, _)| (*hash, get_time(hash))).collect();
             objects.retain(|(hash, _)| !attempt_times.contains_key(hash));
             let hashes: Vec<Hash> = objects.iter().map(|(hash, _)| *hash).collect();
-            // Nodes that are only down usually return, and a request restores what it needs.
             let lost_hashes = self.replication.find_lost_objects(&hashes).await;
+            objects.retain(|(hash, _)| {
+                lost_hashes.contains(hash) || now - report_times[hash] >= UNREACHABLE_OBJECT_DELAY
+            });
             let mut hashes_by_tenant = BTreeMap::<TenantId, Vec<Hash>>::new();
-            for (hash, tenants) in objects.into_iter().filter(|(h, _)| lost_hashes.contains(h)) {
+            for (hash, tenants) in objects {
                 attempt_times.insert(hash, tokio::time::Instant::now());
                 tenants.iter().for_each(|id| hashes_by_tenant.entry(*id).or_default().push(hash));
             }

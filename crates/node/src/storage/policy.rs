@@ -1,7 +1,7 @@
 //! Whether the cluster's failures exceed what the replicas of a record or an object tolerate.
 
 use super::Storage;
-use hashfold_model::{Hash, Member, REPLICA_COUNT};
+use hashfold_model::{Hash, Member, REPLICA_COUNT, TenantId};
 
 impl Storage {
     pub(crate) fn may_have_lost_replicas(&self) -> bool {
@@ -25,6 +25,30 @@ impl Storage {
         let members =
             view.members().iter().filter(|member| member.is_up || !view.is_stable(member.index));
         members.filter(is_lost).count() >= REPLICA_COUNT
+    }
+
+    /// Returns a predicate that tells whether `tenant` may have an upload of which no reachable record
+    /// knows, and that neither a removal nor the operator has given up. `None` stands for any hash.
+    pub(crate) fn create_hidden_upload_predicate(
+        &self,
+        tenant: TenantId,
+    ) -> impl Fn(Option<Hash>) -> bool {
+        let losses = self.maintenance.find_losses().filter(|_| !self.has_three_nodes_down());
+        move |hash| {
+            let may_lack_record = losses.as_ref().is_none_or(|losses| match hash {
+                Some(hash) => {
+                    let position = hash.get_prefix();
+                    losses.is_unacknowledged(position) || losses.is_unreachable(position)
+                }
+                None => {
+                    losses.count_unacknowledged_segments() + losses.count_unreachable_segments() > 0
+                }
+            });
+            let is_removed = |hash| {
+                matches!(self.control.read_unsuperseded_tombstone(tenant, hash), Ok(Some(_)))
+            };
+            may_lack_record && !hash.is_some_and(is_removed)
+        }
     }
 
     /// Whether all holders of the record of `key` were lost at some time.

@@ -1,4 +1,4 @@
-//! Restores a tenant's objects from the packs of its jobs after three or more nodes are lost.
+//! Restores a tenant's objects from the packs of its jobs, once no replica or stripe supplies them.
 
 use super::Storage;
 use crate::logging::LogError;
@@ -6,7 +6,7 @@ use crate::types::JobError;
 use hashfold_archive::CoveredObjects;
 use hashfold_control::{ControlError, JobEntry, Protection};
 use hashfold_model::{Coverage, Hash, JobId, Set, TenantId};
-use hashfold_replication::FencingToken;
+use hashfold_replication::{Availability, FencingToken, LocateError};
 
 const PAGE_JOB_COUNT: usize = 10_000;
 
@@ -87,23 +87,31 @@ impl Storage {
         Ok(objects)
     }
 
-    /// Stores those of `hashes` again that any recent job or protection of `tenant` packed. Returns
-    /// whether there were any.
+    /// Those of `hashes`, whose reads have failed, that a pack may supply. The holders' answers decide,
+    /// since no count of failed nodes shows whether replicas or shards are left.
+    async fn list_unreadable_objects(&self, hashes: &[Hash]) -> Vec<Hash> {
+        // A probe would only delay the restoration.
+        if hashes.is_empty() || self.has_three_nodes_down() {
+            return hashes.to_vec();
+        }
+        let results = hashes.iter().zip(self.replication.probe_objects(hashes).await);
+        let unreadable = results.filter(|(hash, result)| match result {
+            Ok(Availability::Unreachable | Availability::Lost) | Err(LocateError::Unavailable) => {
+                true
+            }
+            // An intermediate has no record. Another tenant may have written a lost record again,
+            // without this tenant's grant.
+            Ok(Availability::Stored) | Err(LocateError::NotFound) => {
+                self.is_segment_unreachable(hash) || self.was_record_lost(hash)
+            }
+        });
+        unreadable.map(|(hash, _)| *hash).collect()
+    }
+
+    /// Stores those of `hashes` again that are unreadable, and that any recent job or protection of
+    /// `tenant` packed. Returns whether there were any.
     pub async fn restore_from_recent_jobs(&self, tenant: TenantId, hashes: &[Hash]) -> bool {
-        if hashes.is_empty() || !self.may_have_lost_replicas() {
-            return false;
-        }
-        let mut hashes = hashes.to_vec();
-        // Long after a loss, most objects that are missed are intermediates, which no pack has.
-        if !self.has_three_nodes_down() {
-            let lost_hashes = self.find_lost_objects(&hashes).await;
-            // Another tenant may have written a lost record again, without this tenant's grant.
-            hashes.retain(|hash| {
-                lost_hashes.contains(hash)
-                    || self.is_segment_unreachable(hash)
-                    || self.was_record_lost(hash)
-            });
-        }
+        let hashes = self.list_unreadable_objects(hashes).await;
         !hashes.is_empty()
             && !self.restore_from_packs(tenant, hashes).await.restored_hashes.is_empty()
     }

@@ -113,6 +113,69 @@ async fn protected_objects_survive_a_minority_unless_they_are_deleted() {
     assert_eq!(count_readable_objects(&cluster, deleted).await, 0);
 }
 
+pub async fn protect_objects(cluster: &Cluster, hashes: &[Hash]) {
+    let node = cluster.get_gateway();
+    let locations = node.replication().locate_objects(Some(TENANT), hashes).await;
+    let locations = locations.into_iter().map(Result::unwrap).collect();
+    node.archive().protect_objects(TENANT, locations).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn packs_supply_objects_after_one_of_their_three_failed_holders_is_replaced() {
+    let mut cluster = Cluster::start(7).await;
+    let mut hashes = Vec::new();
+    for index in 0..20 {
+        let blob = Object::from_blob(format!("blob {index}"));
+        hashes.push(blob.handle().hash);
+        cluster.upload_object("blob", blob, 6).await;
+    }
+    protect_objects(&cluster, &hashes).await;
+    let mut holders = Vec::from_iter(cluster.nodes.keys().copied());
+    holders.retain(|node| cluster.nodes[node].store().is_durable(&hashes[0]));
+    holders.iter().for_each(|node| cluster.destroy_node(*node));
+    cluster.start_node(holders[0]).await;
+    sleep(Duration::from_secs(120)).await;
+    assert_eq!(count_readable_objects(&cluster, &hashes).await, hashes.len());
+}
+
+#[tokio::test(start_paused = true)]
+async fn packs_supply_a_stripe_whose_holders_have_failed_one_after_another() {
+    let mut cluster = Cluster::start(16).await;
+    let blob = Object::from_blob(vec![7; 12 << 20]);
+    let hash = blob.handle().hash;
+    cluster.upload_object("blob", blob, 15).await;
+    protect_objects(&cluster, &[hash]).await;
+    // The record stays reachable.
+    let view = cluster.get_gateway().control().subscribe_view().borrow().clone();
+    let record_holders = view.select_holders(hash.get_prefix());
+    let mut nodes = (0..16).rev().filter(|node| !record_holders.contains(node));
+    // With two holders down, the blob gets no replicas, and the repair is confirmed.
+    nodes.by_ref().take(2).for_each(|node| cluster.crash_node(node));
+    sleep(Duration::from_secs(180)).await;
+    nodes.by_ref().take(2).for_each(|node| cluster.crash_node(node));
+    cluster.nodes[&nodes.next().unwrap()].store().remove_objects(&[hash]).unwrap();
+    cluster.nodes.values().for_each(|node| node.store().remove_copies(&[hash]).unwrap());
+    sleep(Duration::from_secs(180)).await;
+    assert_eq!(count_copies(&cluster, &hash), 0);
+    assert!(is_readable(cluster.get_gateway(), hash).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn packed_objects_regain_their_replicas_while_their_holders_stay_down() {
+    let mut cluster = Cluster::start(7).await;
+    let blob = Object::from_blob("blob");
+    let hash = blob.handle().hash;
+    let view = cluster.get_gateway().control().subscribe_view().borrow().clone();
+    let record_holder = view.select_holders(hash.get_prefix())[0];
+    let mut positions = view.iterate_segments((0, u64::MAX)).map(|(first, _)| first);
+    let position = positions.find(|p| !view.select_holders(*p).contains(&record_holder)).unwrap();
+    cluster.store_object("blob", blob, position).await;
+    protect_objects(&cluster, &[hash]).await;
+    view.select_holders(position).into_iter().for_each(|node| cluster.crash_node(node));
+    sleep(Duration::from_secs(3800)).await;
+    assert_eq!(count_copies(&cluster, &hash), 3);
+}
+
 /// The grant of an upload of store format 1. An odd `counter` deletes it.
 fn create_version_1_grant(counter: u32) -> Grant {
     serde_json::from_value(json!({"tenant": TENANT, "version_1_counter": counter, "pins": []}))

@@ -48,7 +48,7 @@ pub struct Grant {
     input_epoch: Option<u64>,
     /// When the object was last stored for a root. Releasing that root can remove it.
     root_epoch: Option<u64>,
-    /// When the object was last restored without its record, which may have shown an upload.
+    /// When the object was last stored again without its record, which may have shown an upload.
     restoration_epoch: Option<u64>,
     /// The counter of record format 1: even for an upload, and odd after its deletion.
     version_1_counter: Option<u32>,
@@ -114,6 +114,12 @@ impl Grant {
 
     pub fn for_input(tenant: TenantId, epoch: u64) -> Self {
         Self { input_epoch: Some(epoch), ..Self::new(tenant) }
+    }
+
+    /// For an input whose earlier record is lost or unreachable. Unless that record returns, the object
+    /// may be an upload, which only a deletion removes.
+    pub fn for_possible_upload(tenant: TenantId, epoch: u64) -> Self {
+        Self { restoration_epoch: Some(epoch), ..Self::for_input(tenant, epoch) }
     }
 
     pub fn for_root(tenant: TenantId, epoch: u64) -> Self {

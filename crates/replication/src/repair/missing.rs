@@ -1,11 +1,12 @@
 //! Finds the objects that have a record but no reachable copy.
 //!
 //! Repair starts from copies, so it cannot notice these. Every holder of a record checks it after
-//! a repair that concerns one of the object's holders. That also starts the repair of a stripe, whose
-//! shards lie beyond the ranges that a change affects.
+//! a repair that concerns one of the object's holders. That also starts the repair of the shards and
+//! replicas that lie beyond the ranges that a change affects.
 
 use super::Pacer;
 use super::changes::RepairPlan;
+use super::objects::repair_remote_objects;
 use crate::messages::FindCopies;
 use crate::objects::{GrantState, ObjectRecord};
 use crate::records::Record;
@@ -13,7 +14,10 @@ use crate::state::{State, log_storage_error};
 use crate::stripes::StripeSurvey;
 use crate::{LocateError, Replication, TransferMeter, repair::MAX_RETRY_DELAY};
 use futures::future::join_all;
-use hashfold_model::{ClusterView, Hash, Layout, Member, NodeIndex, NodeList, Set, TenantId};
+use hashfold_model::{
+    ClusterView, Hash, Layout, Map, Member, NodeIndex, NodeList, REPLICA_COUNT, Set, TenantId,
+};
+use hashfold_store::Replica;
 use std::collections::BTreeMap;
 use std::{sync::Arc, time::Duration};
 use tokio::time::sleep;
@@ -31,8 +35,10 @@ pub struct MissingObject {
     is_acknowledged: bool,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Availability {
+/// What the nodes that may have an object's replicas or shards have answered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Availability {
+    /// A replica, or enough shards to decode it.
     Stored,
     /// No node has answered that it has a copy, and some have not answered.
     Unreachable,
@@ -160,8 +166,8 @@ impl State {
         self.confirm_replicas(&Vec::from_iter(records.iter().filter_map(create_query))).await;
     }
 
-    /// Makes `NotFound` of each record whose recorded holders may all have lost their disks since,
-    /// and whose object no node has.
+    /// Makes `NotFound` of each record whose object no node has. It asks only for those that have lost
+    /// redundancy, since a damaged copy may have been their last.
     pub async fn discard_records_without_copies(
         self: &Arc<Self>,
         hashes: &[Hash],
@@ -169,8 +175,10 @@ impl State {
     ) {
         let view = self.get_view();
         let doubtful = hashes.iter().zip(records).filter_map(|(hash, slot)| {
-            let record =
-                slot.as_ref().ok().filter(|record| !has_original_holders(&view, *hash, record))?;
+            let record = slot.as_ref().ok().filter(|record| {
+                let max_count = REPLICA_COUNT.min(view.members().len());
+                count_required_failures(&view, *hash, record) < max_count
+            })?;
             Some(((*hash, record.clone()), slot))
         });
         let (doubtful_records, slots): (Vec<_>, Vec<_>) = doubtful.unzip();
@@ -209,30 +217,40 @@ impl State {
     }
 }
 
-/// Whether enough recorded holders to read the object are up, and have never lost their disks.
-fn has_original_holders(view: &ClusterView, hash: Hash, record: &ObjectRecord) -> bool {
+/// How many of the recorded holders that are up, and have never lost their disks, must fail to make
+/// the object unreadable.
+fn count_required_failures(view: &ClusterView, hash: Hash, record: &ObjectRecord) -> usize {
     let is_original = |member: &&Member| member.is_up && member.incarnation == 0;
     let count_original = |nodes: &NodeList| {
         nodes.iter().filter_map(|node| view.find_member(*node)).filter(is_original).count()
     };
     match record.locate_stripe(hash) {
         Some(location) => {
-            count_original(&location.holders) >= location.stripe.code.data_count.into()
+            let data_count = location.stripe.code.data_count.into();
+            (count_original(&location.holders) + 1).saturating_sub(data_count)
         }
-        None => count_original(&record.placement.holders) > 0,
+        None => count_original(&record.placement.holders),
     }
 }
 
-/// Checks the local records that the changes of `plan` may concern. Returns false after a storage error.
+/// Checks the local records that the changes of `plan` may concern. Returns false after a storage error,
+/// or if a replica that no range covers could not be repaired.
 pub async fn find_missing_objects(state: &Arc<State>, plan: &RepairPlan) -> bool {
     let view = state.get_view();
     let is_doubtful = |(hash, record): &(Hash, ObjectRecord)| {
         plan.contains(state.local_index)
             || record.get_layout() == Layout::Replicas
-                && !has_original_holders(&view, *hash, record)
+                && count_required_failures(&view, *hash, record) == 0
             || record.list_holders().any(|node| plan.contains(node))
     };
     let (mut pacer, mut next_key) = (Pacer::for_plan(plan), Some(Hash::default()));
+    let (mut reaches, mut is_repaired) = (Map::default(), true);
+    let mut has_distant_replica = |record: &ObjectRecord| {
+        record.placement.holders.iter().any(|node| {
+            let reach = reaches.entry(*node).or_insert_with(|| view.compute_reach(*node));
+            !reach.contains(record.placement.position)
+        })
+    };
     while let Some(start) = next_key {
         let scan =
             move |state: &Arc<State>| state.object_table.table.scan(start, PAGE_RECORD_COUNT);
@@ -241,14 +259,24 @@ pub async fn find_missing_objects(state: &Arc<State>, plan: &RepairPlan) -> bool
         pacer.reserve_bytes(state, page.len() as u64 * CHECKING_COST_BYTES).await;
         let records = page.iter().filter_map(|(key, bytes)| Some((*key, Record::decode(bytes)?)));
         let records = Vec::from_iter(records.filter(is_doubtful));
+        let mut replicas = Vec::new();
         for (hash, record) in &records {
-            if record.get_layout() == Layout::Stripes && !state.is_revoked(*hash, record) {
+            let is_striped = record.get_layout() == Layout::Stripes;
+            if !is_striped && !has_distant_replica(record) || state.is_revoked(*hash, record) {
+                continue;
+            } else if is_striped {
                 state.stripes.queue.lock().request_check(*hash);
+            } else if !record.is_unconfirmed() {
+                let (handle, position) = (record.get_handle(*hash), record.placement.position);
+                replicas.push(Replica { handle, position });
             }
         }
         state.check_records(records).await;
+        replicas
+            .retain(|copy| !state.repair.missing_objects.lock().contains_key(&copy.handle.hash));
+        is_repaired &= replicas.is_empty() || repair_remote_objects(state, plan, replicas).await;
     }
-    true
+    is_repaired
 }
 
 /// Forgets the missing objects that were uploaded again, restored or deleted.
@@ -312,6 +340,16 @@ impl Replication {
         }
     }
 
+    /// Asks for the replicas and shards of each object that any tenant has. Cached copies do not count.
+    pub async fn probe_objects(&self, hashes: &[Hash]) -> Vec<Result<Availability, LocateError>> {
+        let results = self.state.find_object_records(None, hashes, GrantState::HeldForRoot).await;
+        let found = hashes.iter().zip(&results);
+        let records = Vec::from_iter(found.filter_map(|(hash, r)| Some((*hash, r.clone().ok()?))));
+        let mut answers = self.state.probe_copies(&records).await.into_iter();
+        let mut take_answer = |_| answers.next().unwrap_or(Availability::Unreachable);
+        results.into_iter().map(|result| result.map(&mut take_answer)).collect()
+    }
+
     /// Those of `hashes` that have a record, and of which every node that could have a copy has
     /// answered that it has none.
     pub async fn find_lost_objects(&self, hashes: &[Hash]) -> Set<Hash> {
@@ -319,13 +357,9 @@ impl Replication {
             return Set::default();
         }
         let view = self.state.get_view();
-        let results = hashes
-            .iter()
-            .zip(self.state.find_object_records(None, hashes, GrantState::HeldForRoot).await);
-        let records: Vec<_> = results.filter_map(|(hash, r)| Some((*hash, r.ok()?))).collect();
-        let results = records.iter().zip(self.state.probe_copies(&records).await);
-        let lost = results.filter(|(_, result)| *result == Availability::Lost);
-        let lost_hashes: Set<Hash> = lost.map(|((hash, _), _)| *hash).collect();
+        let results = hashes.iter().zip(self.probe_objects(hashes).await);
+        let lost = results.filter(|(_, result)| *result == Ok(Availability::Lost));
+        let lost_hashes: Set<Hash> = lost.map(|(hash, _)| *hash).collect();
         let is_conclusive = lost_hashes.is_empty() || self.state.is_view_current(&view).await;
         if is_conclusive { lost_hashes } else { Set::default() }
     }

@@ -26,6 +26,7 @@ mod records;
 mod scrub;
 
 pub use confirmation::RepairTracker;
+pub use missing::Availability;
 pub use objects::ReplicaScanner;
 pub use pacer::Pacer;
 

@@ -2,13 +2,16 @@
 //!
 //! Every holder checks its own copies, and the node that lacks one fetches it. That node merges
 //! concurrent requests, so the holders need not agree on who repairs.
+//!
+//! A copy may be on any node that a write tries. Its record names it, so unlike a record it need not be
+//! within the nodes that a search asks.
 
 use super::Pacer;
 use super::changes::RepairPlan;
 use super::records::substitutes::{Failures, list_candidates};
 use crate::objects::{ObjectRecord, Offer, Placement};
-use crate::placement::{Router, SEARCH_WIDTH, SegmentCache};
-use crate::quorum::split_by_size;
+use crate::placement::{Router, SegmentCache};
+use crate::quorum::{MAX_ATTEMPTS_PER_ITEM, split_by_size};
 use crate::state::{State, log_storage_error};
 use crate::stripes::StripeStatus;
 use crate::transfer::estimate_length;
@@ -150,6 +153,18 @@ pub async fn repair_objects(state: &Arc<State>, router: Router, plan: &RepairPla
     pass.failed_ranges
 }
 
+/// Repairs objects of which this node may have no copy. Returns whether all have their replicas.
+pub async fn repair_remote_objects(
+    state: &Arc<State>,
+    plan: &RepairPlan,
+    replicas: Vec<Replica>,
+) -> bool {
+    let Some(router) = state.create_repair_router() else { return false };
+    let mut pass = Pass::new(state, Arc::new(router), Pacer::for_plan(plan), false);
+    pass.restore_placement(replicas, false).await;
+    pass.failed_replicas.is_empty()
+}
+
 impl State {
     /// Whether the upload of a copy without a record may still write one that names this node.
     fn awaits_record(&self, hash: Hash) -> bool {
@@ -289,8 +304,8 @@ impl<'a> Pass<'a> {
             if confirmed.len() < self.router.get_required_count(holders.len())
                 || self.router.view().lacks_domain_spread(position, &confirmed)
             {
-                let is_substitute =
-                    is_dropped(&holders) && self.is_substitute(position, &holders, &confirmed);
+                let is_substitute = is_dropped(&holders)
+                    && self.is_substitute(position, &holders, &confirmed, record.as_ref());
                 self.substitute_count += u64::from(is_substitute);
                 failed_hashes.insert(handle.hash);
                 continue;
@@ -326,15 +341,24 @@ impl<'a> Pass<'a> {
         self.failed_replicas.extend(failed);
     }
 
-    /// Whether the local copy and the `confirmed` ones are a full set of replicas that a search
-    /// finds, and each of the other `holders` has refused a copy.
-    fn is_substitute(&self, position: Position, holders: &NodeList, confirmed: &NodeList) -> bool {
+    /// Whether the local copy, the `confirmed` ones and those that `record` names on later substitutes
+    /// are a full set of replicas, and each of the other `holders` has refused a copy. It justifies no drop.
+    fn is_substitute(
+        &self,
+        position: Position,
+        holders: &NodeList,
+        confirmed: &NodeList,
+        record: Option<&ObjectRecord>,
+    ) -> bool {
         let is_settled =
             |node: &NodeIndex| confirmed.contains(node) || self.failed_nodes.contains(*node);
-        confirmed.len() + 1 >= REPLICA_COUNT
+        let candidates = list_candidates(self.router.view(), position, MAX_ATTEMPTS_PER_ITEM, None);
+        let mut substitutes = candidates.iter().skip_while(|n| **n != self.state.local_index);
+        let is_recorded = |node: &&_| record.is_some_and(|r| r.placement.holders.contains(node));
+        substitutes.next().is_some()
+            && confirmed.len() + 1 + substitutes.filter(is_recorded).count() >= REPLICA_COUNT
             && holders.iter().all(is_settled)
             && self.failed_nodes.have_answered(&self.router, holders)
-            && list_candidates(self.router.view(), position, None).contains(&self.state.local_index)
     }
 
     /// Before a drop, one replica cannot show that the record does not name this node. Nor can it
@@ -378,24 +402,29 @@ impl<'a> Pass<'a> {
         let router = &*self.router.clone();
         let last_node = self.drops_copies.then_some(self.state.local_index);
         let mut candidates = SegmentCache::new(router.view(), |position| {
-            list_candidates(router.view(), position, last_node)
+            list_candidates(router.view(), position, MAX_ATTEMPTS_PER_ITEM, last_node)
         });
-        for rank in REPLICA_COUNT..SEARCH_WIDTH {
+        let view = router.view();
+        for rank in REPLICA_COUNT..MAX_ATTEMPTS_PER_ITEM {
+            let mut is_complete = true;
             let select_substitute = |(object, confirmed): (&(_, _, NodeList), &NodeList)| {
                 let (handle, position, holders) = object;
-                let view = router.view();
-                let node = candidates.get(*position).get(rank).copied().filter(|node| {
-                    let is_needed = confirmed.len() < holders.len()
-                        || view.lacks_domain_spread(*position, confirmed)
-                            && view.find_domain(*node) != view.find_domain(confirmed[0]);
-                    is_needed
-                        && self.failed_nodes.have_answered(router, holders)
+                let lacks_copy = confirmed.len() < holders.len();
+                let is_needed = (lacks_copy || view.lacks_domain_spread(*position, confirmed))
+                    && self.failed_nodes.have_answered(router, holders);
+                is_complete &= !is_needed;
+                let node = is_needed.then(|| candidates.get(*position).get(rank).copied());
+                let node = node.flatten().filter(|node| {
+                    (lacks_copy || view.find_domain(*node) != view.find_domain(confirmed[0]))
                         && router.is_live(*node)
                 });
                 (*handle, *position, NodeList::from_iter(node))
             };
             let substitutions = objects.iter().zip(&*confirmations).map(select_substitute);
             let substitutions: Vec<_> = substitutions.collect();
+            if is_complete {
+                break;
+            }
             if substitutions.iter().any(|(_, _, nodes)| !nodes.is_empty()) {
                 self.place_replicas(&substitutions, confirmations).await;
             }

@@ -88,8 +88,8 @@ impl State {
                 || log_storage_error(self.run_blocking(remove_replica).await).is_some())
     }
 
-    /// Drops the local shards once `holders` have verified a full set of replicas. `record` must name no
-    /// stripe. Returns whether none is left.
+    /// Drops the local shards once `holders` have verified a full set of replicas. `record` may name a
+    /// stripe only if this node drains. Returns whether none is left.
     pub(super) async fn drop_replicated_shards(
         self: &Arc<Self>,
         hash: Hash,

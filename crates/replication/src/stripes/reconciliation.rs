@@ -173,9 +173,18 @@ impl Reconciler {
 
     /// For a blob of which no layout can be completed.
     async fn release_draining_node(&self, hash: Hash, record: Option<&ObjectRecord>) -> Outcome {
-        let member = self.view.find_member(self.state.local_index);
-        let is_draining = member.is_some_and(|member| member.role == MemberRole::Draining);
+        let is_draining = self.is_draining(self.state.local_index);
         (is_draining && !self.state.evacuate_shards(hash, record).await).then_some(Misplaced)
+    }
+
+    fn is_draining(&self, node: NodeIndex) -> bool {
+        self.view.find_member(node).is_some_and(|member| member.role == MemberRole::Draining)
+    }
+
+    /// Whether a draining node has a shard or, if it is down, may have one.
+    fn blocks_drain(&self, survey: &StripeSurvey) -> bool {
+        let mut nodes = survey.list_shard_holders().into_iter().chain(survey.list_absent_holders());
+        nodes.any(|node| self.is_draining(node))
     }
 
     /// Returns whether this node is the blob's builder. Otherwise it asks the builder to act.
@@ -187,7 +196,8 @@ impl Reconciler {
 
     /// Whether every absent holder is down, and may still be restarting.
     fn awaits_holders(&self, survey: &StripeSurvey) -> bool {
-        let has_slack = survey.count_tolerated_failures() >= REPLICA_COUNT;
+        let has_slack =
+            survey.count_tolerated_failures() >= REPLICA_COUNT && !self.blocks_drain(survey);
         let factor = if has_slack { EXTENDED_GRACE_FACTOR } else { 1 };
         let grace_period = self.state.options.repair_grace_period * factor;
         let absent_nodes = survey.list_absent_holders();
@@ -233,14 +243,24 @@ impl Reconciler {
         }
         let has_replicas = state
             .are_replicas_sufficient(record.get_replica_position(), &survey.list_replica_holders());
+        let lacks_nodes = assignment.is_none() && can_build && status != Unconverted;
         let needs_replicas = !has_replicas
-            && status == Degraded
-            && survey.count_tolerated_failures() < REPLICA_COUNT - 1;
+            && (status == Degraded && survey.count_tolerated_failures() < REPLICA_COUNT - 1
+                || lacks_nodes && self.blocks_drain(&survey));
+        if lacks_nodes && has_replicas && self.is_draining(state.local_index) {
+            let holders = survey.list_replica_holders();
+            let is_dropped = state.drop_replicated_shards(hash, &record, holders).await;
+            return (!is_dropped).then_some(Misplaced);
+        }
+        let can_add_shards = lacks_nodes && !survey.assign_partial_shards().is_empty();
         let assignment = assignment.as_ref().filter(|_| can_build);
-        if assignment.is_none() && !needs_replicas {
+        if assignment.is_none() && !needs_replicas && !can_add_shards {
             return Some(if has_replicas || status == Unconverted { Deferred } else { status });
         }
         if self.claim_building(&survey) {
+            if can_add_shards {
+                self.build_partial_stripe(&survey).await;
+            }
             let missing_count = assignment.map(|assignment| assignment.missing_indexes.len());
             let is_built = match missing_count {
                 Some(count) => self.build_stripe(&survey, &record, count as u64).await,
@@ -312,6 +332,19 @@ impl Reconciler {
         self.state.commit_stripe(location, record.clone()).await.is_ok()
     }
 
+    /// Each added shard tolerates a further failure. The record stays, since only a full stripe may
+    /// replace its holders, so a reader finds the shard of a spare node by a survey.
+    async fn build_partial_stripe(&self, survey: &StripeSurvey) {
+        let shard_bytes = survey.location.stripe.get_shard_bytes();
+        self.reserve_bytes(survey.assign_partial_shards().len() as u64 * shard_bytes, true).await;
+        let mut survey = survey.clone();
+        survey.prepare_repetition(NodeList::new());
+        let survey = self.state.survey_stripe(survey).await;
+        let nodes = self.state.write_shards(&survey, survey.assign_partial_shards()).await;
+        let size_bytes = nodes.map_or(0, |nodes| nodes.len() * shard_bytes as usize);
+        self.state.repair.copied_bytes.add_bytes(size_bytes);
+    }
+
     /// Stores three replicas, and writes `record` with them.
     async fn build_replicas(&self, survey: &StripeSurvey, mut record: ObjectRecord) -> bool {
         let (state, hash, position) =
@@ -341,7 +374,9 @@ impl Reconciler {
         let (view, Stripe { handle, code, position }) = (&self.view, survey.location.stripe);
         let targets = view.select_shard_holders(position, code, Member::can_hold_replicas);
         let mut nodes = survey.list_shard_holders();
-        nodes.retain(|node| targets.as_ref().is_some_and(|targets| !targets.contains(node)));
+        nodes.retain(|node| {
+            targets.as_ref().map_or(self.is_draining(*node), |targets| !targets.contains(node))
+        });
         let (prefix, copy_count) = (handle.hash.get_prefix(), code.get_record_copy_count());
         nodes.extend(view.select_nodes(prefix, copy_count, Member::can_hold_replicas));
         nodes.push(self.state.local_index);

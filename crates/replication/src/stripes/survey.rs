@@ -22,8 +22,8 @@ pub struct StripeSurvey {
     parts: BTreeMap<NodeIndex, Parts>,
     /// The members that may have a part, and are down or have not answered.
     pub silent_nodes: NodeList,
-    /// The first nodes in the stripe's order that have a shard or can take one, if they are enough.
-    targets: Option<NodeList>,
+    /// The first nodes in the stripe's order that have a shard or can take one. They may be too few.
+    targets: NodeList,
     /// They are no targets.
     pub excluded_nodes: NodeList,
     /// Further nodes that may have a part.
@@ -149,12 +149,13 @@ impl StripeSurvey {
         })
     }
 
-    /// Gives each target another shard. A second copy of an index counts for nothing.
-    pub fn assign_shards(&self) -> Option<Assignment> {
-        let mut free_nodes = self.targets.clone()?;
-        let mut holders = vec![None; free_nodes.len()];
+    /// For each index, the target that keeps that shard, and then the targets that keep none. A second
+    /// copy of an index counts for nothing.
+    fn match_targets(&self) -> (Vec<Option<NodeIndex>>, NodeList) {
+        let mut free_nodes = self.targets.clone();
+        let mut holders = vec![None; self.location.stripe.code.get_shard_count()];
         let expected = (0..).zip(self.location.holders.iter().copied());
-        let present = (self.targets.iter().flatten())
+        let present = (self.targets.iter())
             .flat_map(|node| self.list_indexes(*node).map(|index| (index, *node)));
         for (index, node) in expected.filter(|(i, node)| self.has_shard(*node, *i)).chain(present) {
             if let Some(holder @ None) = holders.get_mut(usize::from(index))
@@ -163,6 +164,31 @@ impl StripeSurvey {
                 *holder = Some(free_nodes.remove(offset));
             }
         }
+        (holders, free_nodes)
+    }
+
+    /// The shards that the targets can take although they are too few for a full stripe. A recorded
+    /// holder regains its own shard, and the shards of silent holders come last, since those may return.
+    pub fn assign_partial_shards(&self) -> Vec<(u8, NodeIndex)> {
+        let (holders, mut free_nodes) = self.match_targets();
+        let get_recorded_holder = |index: &u8| self.location.holders.get(usize::from(*index));
+        let (mut shards, mut other_indexes) = (Vec::new(), Vec::new());
+        for (index, _) in (0..).zip(holders).filter(|(_, holder)| holder.is_none()) {
+            match free_nodes.iter().position(|node| Some(node) == get_recorded_holder(&index)) {
+                Some(offset) => shards.push((index, free_nodes.remove(offset))),
+                None => other_indexes.push(index),
+            }
+        }
+        other_indexes.sort_by_key(|index| {
+            get_recorded_holder(index).is_some_and(|node| self.silent_nodes.contains(node))
+        });
+        shards.extend(other_indexes.into_iter().zip(free_nodes));
+        shards
+    }
+
+    /// Gives each target another shard. `None` if the targets are too few for a full stripe.
+    pub fn assign_shards(&self) -> Option<Assignment> {
+        let (holders, free_nodes) = self.match_targets();
         let missing = (0..).zip(&holders).filter(|(_, holder)| holder.is_none());
         let missing_indexes = missing.map(|(index, _)| index).collect();
         let mut free_nodes = free_nodes.into_iter();
@@ -175,7 +201,7 @@ impl StripeSurvey {
     /// Chooses the targets by the answers so far, and returns the nodes that are still to be asked.
     fn plan_round(&mut self, view: &ClusterView, local_index: NodeIndex) -> NodeList {
         let Stripe { code, position, .. } = self.location.stripe;
-        self.targets = view.select_shard_holders(position, code, |member| {
+        self.targets = view.select_available_shard_holders(position, code, |member| {
             let node = member.index;
             member.can_hold_replicas()
                 && !self.silent_nodes.contains(&node)
@@ -183,8 +209,10 @@ impl StripeSurvey {
                 && (self.parts.get(&node).is_none_or(|parts| parts.has_space_for_shard)
                     || self.list_indexes(node).next().is_some())
         });
-        let select_nearest = || view.select_nodes(position, code.get_shard_count(), |m| m.is_up);
-        let mut nodes = self.targets.clone().unwrap_or_else(select_nearest);
+        let mut nodes = self.targets.clone();
+        if nodes.len() < code.get_shard_count() {
+            nodes.extend(view.select_nodes(position, code.get_shard_count(), |m| m.is_up));
+        }
         nodes.extend(self.location.holders.iter().chain(&self.hints).copied().chain([local_index]));
         nodes.sort_unstable();
         nodes.dedup();
@@ -235,7 +263,7 @@ impl State {
                 }
             }
         }
-        offsets.into_iter().for_each(|offset| surveys[offset].targets = None);
+        offsets.into_iter().for_each(|offset| surveys[offset].targets.clear());
         surveys
     }
 }

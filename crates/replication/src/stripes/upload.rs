@@ -9,13 +9,14 @@ use super::sender::ShardSender;
 use super::{StripeLocation, StripeSurvey};
 use crate::objects::{ObjectRecord, check_hash};
 use crate::state::{State, log_storage_error};
-use crate::{Grant, StoreError};
+use crate::{Grant, GrantState, StoreError};
 use bytes::Bytes;
 use futures::stream::{self, BoxStream, FuturesUnordered};
 use futures::{StreamExt, TryStreamExt};
 use hashfold_model::chunks::{combine_hashes, hash_subtree};
 use hashfold_model::{
     CHUNK_BYTES, Handle, Hash, Kind, Layout, Map, Member, Object, Position, Stripe, StripeCode,
+    TenantId,
 };
 use hashfold_store::{BlobWriter, ChunkHashes, Retention};
 use parking_lot::Mutex;
@@ -115,6 +116,13 @@ impl State {
         let handle = check_hash(expected_hash, hashes.handle())?;
         location.stripe.handle = handle;
 
+        let record = ObjectRecord::without_placement(handle).with_grant(grant);
+        if let Some(stored) = self.find_full_stripe(grant.tenant, handle.hash).await
+            && self.commit_stripe(stored, record.clone()).await.is_ok()
+        {
+            return Ok(handle);
+        }
+
         let _pin = self.store.pin(handle.hash);
         let finish_cache = async {
             let writer = upload.cache_writer.lock().take()?;
@@ -130,7 +138,6 @@ impl State {
             true => Some(location.clone()),
             false => self.complete_stripe(survey, false).await,
         };
-        let record = ObjectRecord::without_placement(handle).with_grant(grant);
         if let Some(location) = full_location
             && self.commit_stripe(location, record).await.is_ok()
         {
@@ -143,6 +150,18 @@ impl State {
         }
         let offer = self.create_replica_offer(&location, position).await;
         self.store_offers(grant, Arc::new([offer]), &Map::default(), None).await.map(|()| handle)
+    }
+
+    /// The verified stripe of a blob that `tenant` has already. A second one would only replace it.
+    async fn find_full_stripe(
+        self: &Arc<Self>,
+        tenant: TenantId,
+        hash: Hash,
+    ) -> Option<StripeLocation> {
+        let record = self.read_records::<ObjectRecord>(&[hash]).await.pop()??;
+        let state = self.get_grant_state(Some(tenant), hash, &record).ok()?;
+        let location = record.locate_stripe(hash).filter(|_| state != GrantState::Revoked)?;
+        self.confirm_stripe(&location, true).await.then_some(location)
     }
 
     /// Stripes those of `objects` for which the policy says so, and returns the others.

@@ -3,6 +3,7 @@ use crate::objects::{ObjectRecord, Offer};
 use crate::records::{Record, TableId};
 use crate::{Grant, Health, LocateError, ReplicationOptions};
 use hashfold_model::{Hash, MemberRole, NodeIndex, Object};
+use hashfold_store::Disk;
 use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -417,4 +418,44 @@ async fn a_replaced_disk_is_filled_while_another_node_is_in_a_crash_loop() {
     }
     hashes.retain(|hash| !cluster.list_object_holders(hash).contains(&4));
     assert_eq!(hashes.len(), 0);
+}
+
+/// Leaves only the reserve, so that the node takes records but no object.
+fn fill_disk(cluster: &TestCluster, node: NodeIndex) {
+    const CAPACITY_BYTES: u64 = 16 << 20;
+    let disk = &cluster.get_node(node).disk;
+    disk.set_capacity(Some(CAPACITY_BYTES));
+    let size_bytes = CAPACITY_BYTES - CAPACITY_BYTES / 16 - disk.get_used_bytes();
+    disk.create_file("filler").unwrap().write_at(0, &vec![0; size_bytes as usize]).unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repair_and_a_drain_use_every_node_that_a_write_would() {
+    // The ranks of the nodes that have space. The one at `leaving_rank` has a replica.
+    for (ranks, leaving_rank) in [([9, 11, 12, 14], 9), ([0, 1, 12, 14], 12), ([0, 1, 2, 14], 1)] {
+        for is_drained in [false, true] {
+            let cluster = TestCluster::start(16);
+            let objects = create_placed_blobs(0..1);
+            let (hash, position) = (objects[0].0.handle().hash, objects[0].1);
+            let nodes = cluster.get_view().select_nodes(position, 16, |_| true);
+            let full_ranks = (0..16).filter(|rank| !ranks.contains(rank));
+            full_ranks.for_each(|rank| fill_disk(&cluster, nodes[rank]));
+            cluster.get_replication(0).store_placed_objects(TENANT, objects).await.unwrap();
+            sleep(3 * GRACE_PERIOD).await;
+            assert_eq!(sum_health(&cluster, |health| health.misplaced_object_count), 0);
+
+            let leaving_node = nodes[leaving_rank];
+            if is_drained {
+                cluster.update_member(leaving_node, |member| member.role = MemberRole::Draining);
+            } else {
+                cluster.crash_node(leaving_node);
+                cluster.set_up(leaving_node, false);
+            }
+            let is_repaired = |cluster: &TestCluster| {
+                let holders = cluster.list_object_holders(&hash);
+                holders.len() == 3 && !holders.contains(&leaving_node)
+            };
+            cluster.wait_until(&format!("{ranks:?} have three replicas"), is_repaired).await;
+        }
+    }
 }

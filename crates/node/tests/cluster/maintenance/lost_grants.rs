@@ -4,7 +4,7 @@ use super::{replace_disks, upload_inputs, wait_until, wait_until_ok_to_stop, wai
 use crate::deletion::{create_directory, delete_object, is_readable, put_objects};
 use crate::harness::{Cluster, TENANT, create_step, parse_graph};
 use crate::release::{send_inputs, wait_until_indexed};
-use crate::restoration::count_readable_objects;
+use crate::restoration::{count_readable_objects, protect_objects};
 use hashfold_model::{Hash, JobId, Object};
 use hashfold_node::{DeletionStatus, JobOptions, ObjectStatus, Uploader};
 use serde_json::{Value, json};
@@ -76,13 +76,6 @@ async fn release_jobs(cluster: &Cluster, jobs: &[JobId]) {
     for job in jobs {
         cluster.get_gateway().retention.release_job(TENANT, *job).await.unwrap();
     }
-}
-
-async fn protect_objects(cluster: &Cluster, hashes: &[Hash]) {
-    let node = cluster.get_gateway();
-    let locations = node.replication().locate_objects(Some(TENANT), hashes).await;
-    let locations = locations.into_iter().map(Result::unwrap).collect();
-    node.archive().protect_objects(TENANT, locations).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]
@@ -346,4 +339,47 @@ async fn a_result_that_was_returned_after_its_release_is_lost_until_its_next_rel
     assert_eq!(read_status(&cluster, hash).await, ObjectStatus::Lost);
     release_jobs(&cluster, &[job]).await;
     assert!(matches!(read_status(&cluster, hash).await, ObjectStatus::Absent(_)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_release_keeps_a_lost_upload_that_was_sent_again_as_an_input() {
+    for is_sent_during_outage in [false, true] {
+        let (mut cluster, (blobs, hashes)) = (start_cluster().await, create_blobs());
+        put_objects(cluster.get_gateway(), &blobs).await;
+        let view = cluster.get_gateway().control().subscribe_view().borrow().clone();
+        let holders = view.select_holders(hashes[0].get_prefix());
+        if is_sent_during_outage {
+            holders.iter().for_each(|node| cluster.destroy_node(*node));
+            sleep(Duration::from_secs(10)).await;
+        } else {
+            lose_record(&mut cluster, hashes[0]).await;
+        }
+        let lines = send_inputs(&mut cluster, &create_directory(&blobs)).await;
+        let job = cluster.run_lines(&lines).await.status.job;
+        if is_sent_during_outage {
+            for node in holders {
+                cluster.start_node(node).await;
+            }
+            wait_until_repaired(&cluster).await;
+        }
+        let maintenance = &cluster.get_gateway().maintenance;
+        wait_until("the loss is acknowledged", async || {
+            maintenance.acknowledge_loss().await.is_ok()
+        })
+        .await;
+        release_jobs(&cluster, &[job]).await;
+        assert_eq!(count_readable_objects(&cluster, &hashes).await, OBJECT_COUNT);
+        assert_eq!(delete_object(cluster.get_gateway(), hashes[0]).await, DeletionStatus::Deleted);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_release_removes_the_inputs_that_were_sent_after_an_acknowledged_loss() {
+    let (mut cluster, (blobs, hashes)) = (start_cluster().await, create_blobs());
+    lose_record(&mut cluster, hashes[0]).await;
+    cluster.get_gateway().maintenance.acknowledge_loss().await.unwrap();
+    let lines = send_inputs(&mut cluster, &create_directory(&blobs)).await;
+    let job = cluster.run_lines(&lines).await.status.job;
+    release_jobs(&cluster, &[job]).await;
+    assert_eq!(count_readable_objects(&cluster, &hashes).await, 0);
 }

@@ -8,14 +8,15 @@ use crate::state::CallFailure;
 use futures::future::join_all;
 use hashfold_model::{ClusterView, Map, Member, NodeIndex, NodeList, Position, REPLICA_COUNT};
 
-/// The holders of `position` and then their substitutes, as far as a search reaches, and only those
+/// The holders of `position` and then their substitutes, `max_count` in all, and only those
 /// ahead of `last_node`. A handoff passes its own node, so that data only moves toward its holders.
 pub fn list_candidates(
     view: &ClusterView,
     position: Position,
+    max_count: usize,
     last_node: Option<NodeIndex>,
 ) -> NodeList {
-    let nodes = view.select_nodes(position, SEARCH_WIDTH, Member::can_hold_replicas);
+    let nodes = view.select_nodes(position, max_count, Member::can_hold_replicas);
     nodes.into_iter().take_while(|node| Some(*node) != last_node).collect()
 }
 
@@ -55,7 +56,7 @@ pub struct Targets<'a> {
 impl<'a> Targets<'a> {
     /// `last_node` must not be a holder.
     pub fn new(router: &'a Router, position: Position, last_node: Option<NodeIndex>) -> Self {
-        let candidates = list_candidates(router.view(), position, last_node);
+        let candidates = list_candidates(router.view(), position, SEARCH_WIDTH, last_node);
         Self { router, position, candidates, copy_count: REPLICA_COUNT }
     }
 

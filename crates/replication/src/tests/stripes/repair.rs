@@ -1,7 +1,7 @@
 //! Repair, handoff, scrub, loss and collection of stripes.
 
 use super::*;
-use hashfold_model::MemberRole;
+use hashfold_model::{MemberRole, Set};
 use hashfold_store::Disk;
 
 fn corrupt_shards(node: &TestNode) {
@@ -160,4 +160,87 @@ async fn the_cached_copy_saves_a_blob_that_has_lost_five_shards() {
     let blobs = [(blob, get_home_position())];
     cluster.wait_until_striped(&blobs).await;
     cluster.assert_fetchable_without_caches(&blobs).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_and_damaged_shards_are_rebuilt_although_too_few_nodes_are_up_for_a_full_stripe() {
+    for node_count in [16, 17] {
+        let options =
+            ReplicationOptions { scrub_interval: Duration::from_secs(200), ..create_options().0 };
+        let mut cluster = TestCluster::start_with_options(node_count, options);
+        let blobs = cluster.upload_scattered_blobs(10).await;
+        let has_15_shards = |cluster: &TestCluster| {
+            list_hashes(&blobs).iter().all(|hash| {
+                let (mut indexes, nodes): (Vec<_>, Set<_>) =
+                    cluster.list_shards(hash).into_iter().unzip();
+                indexes.dedup();
+                (indexes.len(), nodes.len()) == (15, 15)
+            })
+        };
+        let down_nodes = Vec::from_iter(15..node_count);
+        cluster.fail_nodes(&down_nodes);
+        cluster.wipe_node(14);
+        cluster.wait_until("the new disk has its shards", has_15_shards).await;
+        corrupt_shards(cluster.get_node(13));
+        let get_health = |cluster: &TestCluster| cluster.get_replication(13).get_health();
+        cluster.wait_until("the damage is found", |c| get_health(c).corrupt_copy_count == 10).await;
+        cluster.wait_until("the damaged shards are replaced", has_15_shards).await;
+
+        cluster.fail_nodes(&[10, 11, 12]);
+        cluster.assert_fetchable_without_caches(&blobs).await;
+        for node in down_nodes.into_iter().chain(10..13) {
+            cluster.restart_node(node);
+            cluster.set_up(node, true);
+        }
+        cluster.wait_until_striped(&blobs).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_drain_ends_although_the_other_nodes_cannot_hold_a_full_stripe() {
+    for is_full in [false, true] {
+        let mut cluster = start_cluster(17);
+        match is_full {
+            true => cluster.get_node(3).disk.set_capacity(Some(0)),
+            false => cluster.fail_nodes(&[3]),
+        }
+        let blobs = cluster.upload_scattered_blobs(5).await;
+        cluster.update_member(7, |member| member.role = MemberRole::Draining);
+        cluster.wait_until("the node is drained", |c| c.get_replication(7).close_if_empty()).await;
+        assert!(
+            list_hashes(&blobs).iter().all(|hash| cluster.list_object_holders(hash).len() >= 3)
+        );
+
+        cluster.crash_node(7);
+        cluster.update_members(|members| members.retain(|member| member.index != 7));
+        cluster.get_node(3).disk.set_capacity(None);
+        cluster.restart_node(3);
+        cluster.set_up(3, true);
+        cluster.wait_until_striped(&blobs).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_at_another_position_keeps_a_full_stripe() {
+    let cluster = start_cluster(20);
+    let blobs = cluster.upload_scattered_blobs(1).await;
+    let (blob, position) = blobs[0].clone();
+    let shards = cluster.list_shards(&blob.handle().hash);
+    let objects = vec![(blob.clone(), !position)];
+    cluster.get_replication(HOME).store_placed_objects(TENANT, objects).await.unwrap();
+    assert_eq!(cluster.list_shards(&blob.handle().hash), shards);
+    assert!(cluster.is_stripe_placed(&blobs[0]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_input_is_missing_once_damage_has_taken_its_last_spare_shard() {
+    let mut cluster = start_cluster(16);
+    let hashes = list_hashes(&cluster.upload_scattered_blobs(1).await);
+    corrupt_shards(cluster.get_node(4));
+    (0..4).for_each(|node| cluster.wipe_node(node));
+    let is_missing = |node: &TestNode| node.replication.get_health().missing_object_count == 1;
+    cluster.wait_until("the blob is missing", |c| c.nodes.iter().any(is_missing)).await;
+    assert!(
+        cluster.get_replication(9).find_stored_objects(TENANT, &hashes, false).await.is_empty()
+    );
 }
