@@ -122,6 +122,9 @@ impl Node {
         node.register(|node, _, request| node.services.clone().serve_locations(request));
         node.register(|node, _, request| node.services.clone().serve_lookups(request));
         node.register(|node, _, request| node.services.clone().report_speed(request));
+        node.register(|node, _, services::ReadClock| {
+            std::future::ready(node.services.options.clock.read_uncorrected_ms())
+        });
         node.register(|node, _, rpc::MeasureStarvation| node.services.clone().report_starvation());
         node.tasks.spawn(node.clone().probe_disks());
         node.tasks.spawn(node.services.clone().monitor_connectivity());

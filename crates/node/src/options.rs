@@ -1,12 +1,15 @@
 //! A node's configuration.
 
+mod wall_clock;
+
+pub use wall_clock::WallClock;
+
 use crate::processor::{Processor, SimulatedProcessor};
 use hashfold_control::ControlOptions;
 use hashfold_model::ScaleOptions;
 use hashfold_replication::ReplicationOptions;
 use hashfold_scheduler::PlacementPolicy;
 use std::{sync::Arc, time::Duration};
-use tokio::time::Instant;
 
 #[derive(Clone, Debug)]
 pub struct NodeOptions {
@@ -56,24 +59,6 @@ pub struct NodeOptions {
     /// Must differ at every start.
     pub seed: u64,
     pub clock: WallClock,
-}
-
-/// A reading of the wall clock and its instant. A start can take hours, so the two must stay together.
-#[derive(Clone, Copy, Debug)]
-pub struct WallClock {
-    unix_ms: u64,
-    instant: Instant,
-}
-
-impl WallClock {
-    /// `unix_ms` is the present time, in milliseconds since the Unix epoch.
-    pub fn from_unix_ms(unix_ms: u64) -> Self {
-        Self { unix_ms, instant: Instant::now() }
-    }
-
-    pub fn read_unix_ms(&self) -> u64 {
-        self.unix_ms + self.instant.elapsed().as_millis() as u64
-    }
 }
 
 impl NodeOptions {

@@ -147,6 +147,7 @@ async fn share_job(
         let message = format!("another tenant has shared a job with the ID {job} with {name}");
         return Err(ApiError::new(ErrorCode::Conflict, message));
     }
+    gateway.node.synchronize_clock().await;
     let now_ms = gateway.node.read_clock_ms();
     share.expires_at_ms =
         expire_after_ms.map(|duration_ms| now_ms.saturating_add(duration_ms).min(MAX_EXPIRY_MS));

@@ -93,7 +93,12 @@ impl Jobs {
         options: JobOptions,
     ) -> Result<JobOptions, JobError> {
         let get_balance = || self.control.get_monthly_balance(tenant, self.read_clock_ms());
-        if options.is_evaluation || get_balance().limit.is_none() {
+        if get_balance().limit.is_none() {
+            return Ok(options);
+        }
+        // The clock selects the month.
+        self.synchronize_clock().await;
+        if options.is_evaluation {
             return Ok(options);
         }
         // This node may not know yet that a job has finished, or that `job` has started.

@@ -54,6 +54,7 @@ impl Retention {
                 continue;
             };
             // A lookup by date relies on the order, whatever the nodes' clocks say.
+            self.synchronize_clock().await;
             let mut created_at_ms = self.read_clock_ms();
             if let Some(ordinal) = current.ordinals.get(&newest_number) {
                 let previous = self.control.read_ref_root(tenant, *ordinal)?;

@@ -1,6 +1,7 @@
 //! What every component of a node uses: its disk, network, control log and replicas.
 
 mod await_memory;
+mod clock;
 mod connectivity;
 mod cpu_history;
 mod delegation;
@@ -17,6 +18,7 @@ mod submission_queue;
 mod write_pacing;
 
 pub(crate) use await_memory::AwaitReservation;
+pub(crate) use clock::ReadClock;
 pub(crate) use graph_memory::{
     AssignedMemory, GraphReservation, QUEUED_APPLICATION_BYTES, STEP_STATE_BYTES,
     estimate_graph_bytes, estimate_queue_bytes,
@@ -187,7 +189,7 @@ impl Services {
         &self.tasks
     }
 
-    /// Milliseconds since the Unix epoch. No decision depends on it.
+    /// Milliseconds since the Unix epoch. Call [`Self::synchronize_clock`] before a decision.
     pub fn read_clock_ms(&self) -> u64 {
         self.options.clock.read_unix_ms()
     }

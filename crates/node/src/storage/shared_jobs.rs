@@ -32,6 +32,11 @@ impl SharedJob {
     }
 }
 
+fn has_expiring_share(shares: &Shares, tenant: TenantId) -> bool {
+    let mut shares = shares.iterate_owned(tenant).chain(shares.iterate_received(tenant));
+    shares.any(|share| share.expires_at_ms.is_some())
+}
+
 impl Storage {
     /// Needs no barrier, since a new share is confirmed only once it has reached every ready node.
     pub(crate) fn has_received_shares(&self, recipient: TenantId) -> bool {
@@ -49,6 +54,9 @@ impl Storage {
     /// another node from granting what this one has refused.
     pub async fn read_current_shares(&self, tenant: TenantId) -> Result<Arc<Shares>, JobError> {
         self.control.wait_for_read_barrier().await?;
+        if has_expiring_share(&self.control.get_shares(), tenant) {
+            self.synchronize_clock().await;
+        }
         loop {
             let shares = self.control.get_shares();
             let Some(Share { owner, job, recipient, .. }) =

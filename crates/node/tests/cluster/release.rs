@@ -1,6 +1,7 @@
 //! Releasing and expiring jobs, and the pins that make that cheap.
 
 mod abandoned_outputs;
+mod clocks;
 mod history;
 mod late_writes;
 mod scope;
