@@ -9,5 +9,5 @@ copy equals the original byte for byte, so while the original is stopped, its fi
 | Compare the files' creation and modification times | A plain copy resets both, and not every file system has the first. |
 | Record the ID's path outside the directory | The first directory to start would win, and that may be the copy. |
 
-None was built. The expected failure is `a_copy_of_an_earlier_releases_local_cluster_takes_no_port_of_its_stopped_original` in
+None was built. Since [the later fix](../bugs/copied-cluster-takes-originals-uploads.md), a client that names the directory cannot reach the other one. The expected failure is `a_copy_of_an_earlier_releases_local_cluster_takes_no_port_of_its_stopped_original` in
 `crates/hashfold/tests/membership/restores.rs`.

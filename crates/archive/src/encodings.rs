@@ -5,9 +5,9 @@
 
 use crate::coding::PackLayout;
 use crate::reading::PackPart;
-use crate::refill::{ListFragments, QUERY_TIMEOUT};
+use crate::refill::{FragmentPage, ListFragments, QUERY_TIMEOUT};
 use crate::{ArchiveError, Result, state::State};
-use hashfold_model::Hash;
+use hashfold_model::{Hash, NodeIndex};
 use std::collections::BTreeSet;
 
 pub const NAME_PREFIX_BYTES: usize = 24;
@@ -38,6 +38,14 @@ pub fn iterate_layouts(source: PackLayout, voter_count: usize) -> impl Iterator<
 }
 
 impl State {
+    /// The fragments of the encodings of `pack` on each node that answers.
+    pub async fn list_encodings(&self, pack: Hash) -> Vec<(NodeIndex, FragmentPage)> {
+        let (first_pack, last_pack) = get_name_range(pack);
+        let request = ListFragments { first_pack, last_pack, limit: MAX_ENCODING_COUNT };
+        let replies = self.call_available_nodes(request, QUERY_TIMEOUT).await;
+        replies.into_iter().filter_map(|(node, reply)| Some((node, reply.ok()?))).collect()
+    }
+
     /// Decodes any encoding of `pack`. Nodes that are unavailable may not answer for long, so they
     /// are asked only if the others can decode none.
     pub async fn read_any_encoding(
@@ -48,10 +56,7 @@ impl State {
         if let Ok(decoded) = self.collect_payload(pack, part, false).await {
             return Ok(decoded);
         }
-        let (first_pack, last_pack) = get_name_range(pack);
-        let request = ListFragments { first_pack, last_pack, limit: MAX_ENCODING_COUNT };
-        let replies = self.call_available_nodes(request, QUERY_TIMEOUT).await;
-        let pages = replies.into_iter().filter_map(|(_, reply)| reply.ok());
+        let pages = self.list_encodings(pack).await.into_iter().map(|(_, page)| page);
         let mut names: BTreeSet<Hash> =
             pages.flat_map(|page| page.fragments).map(|(name, ..)| name).collect();
         names.remove(&pack);
@@ -62,6 +67,10 @@ impl State {
                 return Ok(decoded);
             }
         }
-        Err(ArchiveError::Unavailable)
+        Err(if Box::pin(self.is_pack_lost(pack)).await {
+            ArchiveError::Lost
+        } else {
+            ArchiveError::Unavailable
+        })
     }
 }

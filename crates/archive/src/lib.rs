@@ -13,6 +13,7 @@ mod encodings;
 mod expiry;
 mod fragments;
 mod hints;
+mod losses;
 mod manifest;
 mod object_scan;
 mod pack_index;
@@ -84,6 +85,8 @@ pub enum ArchiveError {
     /// Only for a request with `is_deferrable`.
     #[error("{} bytes are not packed yet", .0.unpacked_bytes)]
     Deferred(PackingEstimate),
+    #[error("the members have too few fragments of a pack")]
+    Lost,
 }
 
 impl From<hashfold_store::Error> for ArchiveError {
@@ -191,7 +194,25 @@ impl Archive {
         self.state.restore_covered_objects(coverage, token, hashes, &|_| {}).await
     }
 
-    /// Those of `hashes` that `coverage` covers. It reads only the manifest.
+    /// The objects of `coverages` whose records have a position that `is_selected`. It decodes their packs.
+    pub async fn list_covered_objects(
+        &self,
+        coverages: &[Coverage],
+        is_selected: &(dyn Fn(hashfold_model::Position) -> bool + Sync),
+    ) -> Result<Vec<Hash>> {
+        self.state.list_covered_objects(coverages, is_selected).await
+    }
+
+    /// Those of `hashes` whose packs in `coverage` are proven to be lost, or all if its manifest is.
+    pub async fn find_undecodable_objects(
+        &self,
+        coverage: &Coverage,
+        hashes: &[Hash],
+    ) -> Set<Hash> {
+        self.state.find_undecodable_objects(coverage, hashes).await
+    }
+
+    /// Those of `hashes` that `coverage` covers. It reads only the manifest. A lost one covers nothing.
     pub async fn find_covered_objects(
         &self,
         coverage: &Coverage,

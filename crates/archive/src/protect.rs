@@ -418,7 +418,7 @@ impl State {
                         estimates.push(estimate);
                         inputs.extend(group);
                     }
-                    Some(Err(ArchiveError::Unavailable)) | None => {
+                    Some(Err(ArchiveError::Unavailable | ArchiveError::Lost)) | None => {
                         failed_count += 1;
                         failed_nodes.insert(node);
                         inputs.extend(group);

@@ -154,7 +154,10 @@ impl State {
         // After a wrong object, each holder verifies its whole fragment, and drops a damaged one.
         for is_verified in [false, true] {
             let part = PackPart::Rows { extents: extents.clone(), is_verified };
-            let Ok((layout, payload)) = self.read_any_encoding(pack, &part).await else { continue };
+            let (layout, payload) = match self.read_any_encoding(pack, &part).await {
+                Err(ArchiveError::Unavailable) => continue,
+                result => result?,
+            };
             let (rows, objects) = (RowSelection::new(layout.data_count, &extents), objects.clone());
             let decode_object = move |(hash, extent): (Hash, Extent)| {
                 verify_piece(

@@ -86,16 +86,16 @@ impl Restorer {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-struct PackedObject {
+pub struct PackedObject {
     may_be_upload: bool,
     extent: Option<Extent>,
 }
 
 /// Some objects of a [`Listing`].
 #[derive(Clone, Serialize, Deserialize)]
-struct PackGroup {
-    packs: Vec<Hash>,
-    objects: BTreeMap<Hash, PackedObject>,
+pub struct PackGroup {
+    pub packs: Vec<Hash>,
+    pub objects: BTreeMap<Hash, PackedObject>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -137,9 +137,21 @@ impl State {
         missing_hash.map_or(Ok(()), |hash| Err(ArchiveError::Missing(*hash)))
     }
 
-    /// Groups those of `hashes` that `coverage` covers by their packs, in the order of each group's
-    /// first hash.
+    /// Like [`Self::group_listed_objects`], but a lost manifest covers nothing.
     async fn group_covered_objects(
+        &self,
+        coverage: &Coverage,
+        hashes: &[Hash],
+    ) -> Result<Vec<PackGroup>> {
+        match self.group_listed_objects(coverage, hashes).await {
+            Err(ArchiveError::Lost) => Ok(Vec::new()),
+            result => result,
+        }
+    }
+
+    /// Groups those of `hashes` that `coverage` lists by their packs, in the order of each group's
+    /// first hash.
+    pub async fn group_listed_objects(
         &self,
         coverage: &Coverage,
         hashes: &[Hash],
@@ -233,6 +245,7 @@ impl State {
             let node = node.unwrap_or(self.transport.get_local_index());
             match self.call_nodes([(node, request.clone())], RESTORE_TIMEOUT).await.pop() {
                 Some(Some(Ok(handles))) => return Ok(handles),
+                Some(Some(Err(ArchiveError::Lost))) => return Ok(Vec::new()),
                 _ => failed_nodes.push(node),
             }
         }
@@ -340,6 +353,11 @@ impl State {
         let grants = self.replication.select_restoration_grants(&grant, &[hash]).await;
         let result =
             self.replication.store_stream(&grants[0], first.position, expected, body).await;
+        for pack in group.packs.iter().filter(|_| result.is_err()) {
+            if self.is_pack_lost(*pack).await {
+                return Err(ArchiveError::Lost);
+            }
+        }
         result.map(Some).map_err(convert_store_error)
     }
 

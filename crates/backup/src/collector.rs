@@ -92,8 +92,8 @@ impl<'a> Collector<'a> {
         (!batch.is_empty()).then_some(records)
     }
 
-    pub fn has_all_members(&self) -> bool {
-        self.exported_nodes.len() == self.view.members().len()
+    pub fn count_silent_nodes(&self) -> usize {
+        self.view.members().len() - self.exported_nodes.len()
     }
 
     /// Fails unless the records that were read include all that were acknowledged before the round.

@@ -129,8 +129,12 @@ impl Client {
         self.get_json(&format!("/v1/usage/tenants?{query}")).await
     }
 
+    /// Names the version that it replaces, so that a delayed attempt spares later quotas.
     pub async fn set_quotas(&self, tenant: &str, quotas: &Quotas) -> Result<TenantRecord> {
         validate_tenant_name(tenant)?;
-        self.send_json(Method::PUT, &format!("/v1/tenants/{tenant}/quotas"), quotas).await
+        let record = self.list_tenants().await?.into_iter().find(|record| record.name == tenant);
+        let version = record.map_or(0, |record| record.quota_version);
+        let path = format!("/v1/tenants/{tenant}/quotas?version={version}");
+        self.send_json(Method::PUT, &path, quotas).await
     }
 }

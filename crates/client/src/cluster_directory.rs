@@ -6,6 +6,7 @@
 //! graph-cache/   the last large graphs that clients submitted
 //! node-N/        a node's data directory
 //! origin         the path for which the ports were assigned
+//! shared-ports   exists while the ports are those that an earlier release assigned
 //! logs/ run/     each node's log, and its process ID in a file that is locked while it runs
 //! ```
 
@@ -18,6 +19,7 @@ use std::path::{Path, PathBuf};
 
 const FORMAT_VERSION: u32 = 1;
 const ORIGIN_FILE: &str = "origin";
+const SHARED_PORTS_FILE: &str = "shared-ports";
 
 fn add_path(path: &Path, error: impl Into<io::Error>) -> io::Error {
     let error = error.into();
@@ -74,7 +76,7 @@ pub enum DirectoryOrigin {
     SamePath,
     /// The directory was copied or renamed.
     OtherPath,
-    /// Earlier releases did not record it.
+    /// An earlier release assigned the ports, and did not record it. A copy may have them too.
     Unknown,
 }
 
@@ -133,14 +135,20 @@ impl ClusterDirectory {
 
     pub fn read_origin(&self) -> io::Result<DirectoryOrigin> {
         Ok(match std::fs::read(self.path.join(ORIGIN_FILE)) {
-            Ok(path) if path == self.encode_path()? => DirectoryOrigin::SamePath,
-            Ok(_) => DirectoryOrigin::OtherPath,
-            Err(_) => DirectoryOrigin::Unknown,
+            Ok(path) if path != self.encode_path()? => DirectoryOrigin::OtherPath,
+            Ok(_) if !self.path.join(SHARED_PORTS_FILE).exists() => DirectoryOrigin::SamePath,
+            _ => DirectoryOrigin::Unknown,
         })
     }
 
-    /// Records that the saved ports are this directory's own.
-    pub fn save_origin(&self) -> io::Result<()> {
+    /// Records the path, and whether the saved ports were assigned for it.
+    pub fn save_origin(&self, has_own_ports: bool) -> io::Result<()> {
+        let marker = self.path.join(SHARED_PORTS_FILE);
+        if !has_own_ports {
+            write_private_file(&marker, &[])?;
+        } else if marker.exists() {
+            std::fs::remove_file(&marker).map_err(|error| add_path(&marker, error))?;
+        }
         write_private_file(&self.path.join(ORIGIN_FILE), &self.encode_path()?)
     }
 
@@ -163,7 +171,7 @@ impl ClusterDirectory {
             return Ok(());
         }
         Err(io::Error::other(
-            "the cluster has not started since its directory was copied, renamed or upgraded, so its \
+            "the cluster does not run, and its directory was copied, renamed or upgraded, so its \
              ports may belong to another cluster; start it with `hashfold cluster up`",
         ))
     }

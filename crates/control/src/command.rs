@@ -217,6 +217,16 @@ pub enum Command {
         epoch: u32,
         coordinator: NodeIndex,
     },
+    /// A node of a large cluster proposes this for itself.
+    RecordRestart {
+        disk: hashfold_model::DiskId,
+        stamp: crate::Stamp,
+    },
+    /// Rejected unless the tenant's quotas have `version`, which it increments. Guards the rest of its batch.
+    ReplaceQuotaVersion {
+        tenant: TenantId,
+        version: u64,
+    },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -346,7 +356,7 @@ pub struct Tenant {
     pub job_count: u64,
     /// The sum over finished jobs.
     pub totals: JobTotals,
-    /// The number of removals that have begun.
+    /// The epoch of the last removal that has begun. A restore raises it too.
     pub deletion_epoch: u64,
     /// Set only by the replay of `BeginDeletion`. Nothing completes such a deletion.
     pub pending_deletion: Option<Bytes>,

@@ -115,6 +115,7 @@ impl Control {
 
         tasks.spawn(control.clone().maintain_descriptor(options.descriptor.clone()));
         tasks.spawn(control.clone().report_unavailability());
+        tasks.spawn(control.clone().log_restart());
         let supervisor = Supervisor { shared, options, log_file, joiner, inputs };
         let span = tracing::info_span!("control", node = local_index);
         transport.get_urgent_tasks().spawn(supervisor.run_incarnations(contents).instrument(span));
@@ -388,6 +389,18 @@ impl Control {
         state.tokens.get(&hash).filter(|token| !token.is_revoked).map(|token| token.principal)
     }
 
+    /// Like [`Self::authenticate`], but a node that waits for its move or its restore uses its log file.
+    pub fn authenticate_locally(&self, token: &str) -> Option<Principal> {
+        if !self.shared.state.borrow().tokens.is_empty() {
+            return self.authenticate(token);
+        }
+        let tokens = self.shared.saved_tokens.lock();
+        tokens
+            .get(&hash_token(token))
+            .filter(|token| !token.is_revoked)
+            .map(|token| token.principal)
+    }
+
     pub fn list_tokens(&self) -> Vec<Token> {
         self.shared.state.borrow().tokens.values().cloned().collect()
     }
@@ -398,6 +411,10 @@ impl Control {
 
     pub fn find_tenant(&self, name: &str) -> Option<Tenant> {
         self.shared.state.borrow().find_tenant(name).cloned()
+    }
+
+    pub fn get_quota_version(&self, tenant: TenantId) -> u64 {
+        self.shared.state.borrow().get_quota_version(tenant)
     }
 
     pub fn count_tenants(&self) -> u64 {

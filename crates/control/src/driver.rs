@@ -270,6 +270,7 @@ impl Driver {
             incarnation: self.disk.1,
             is_ready: false,
         };
+        *shared.stamp.lock() = Some((self.disk, consensus.get_stamp()));
         if applied_index < self.replay_index {
             return;
         }

@@ -68,6 +68,8 @@ pub enum Rejection {
     StaleMembership,
     #[error("invalid command: {0}")]
     InvalidCommand(String),
+    #[error("the tenant's quotas changed concurrently")]
+    StaleQuotas,
     #[error("the ref changed concurrently")]
     StaleRef,
     #[error("the tenant's shares changed concurrently")]

@@ -178,7 +178,7 @@ impl Joiner {
             return None;
         }
         let is_for_other_cluster = matches!(origin, Origin::Backup { cluster_id }
-            if state.restore_point.is_none_or(|point| point.cluster_id != cluster_id));
+            if state.find_restore_point(cluster_id).is_none());
         if is_for_other_cluster {
             return Some(JoinReply::Pending);
         }

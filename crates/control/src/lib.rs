@@ -29,6 +29,7 @@ mod migrations;
 mod moves;
 mod options;
 mod record;
+mod restarts;
 mod restore;
 mod retention;
 mod root_set;
@@ -46,6 +47,7 @@ pub use command::{
     Applied, Attachment, Command, EndState, Fault, JobEnd, JobEntry, JobSpec, JobTotals,
     MAX_INLINE_BYTES, OPERATOR_TENANT, Principal, Quotas, Role, Tenant, Token, hash_token,
 };
+pub use consensus::Stamp;
 pub use control::Control;
 pub use error::{ControlError, Rejection};
 pub use founding_permit::{FoundingPermit, MemoryPermit};

@@ -118,6 +118,11 @@ impl Supervisor {
         *self.shared.lifecycle.lock() = lifecycle;
     }
 
+    fn publish_saved_tokens(&self, saved: &SavedState) {
+        let entries = saved.list_entries().unwrap_or_default();
+        *self.shared.saved_tokens.lock() = saved.checkpoint.clone().compute_tokens(&entries);
+    }
+
     /// The other seeds, starting after the local index, so that nodes ask different ones first.
     fn list_seeds(&self) -> Vec<NodeIndex> {
         let local_index = self.shared.transport.get_local_index();
@@ -168,6 +173,7 @@ impl Supervisor {
 
     async fn move_member(&self, saved: SavedState) -> Option<SavedState> {
         self.set_lifecycle(Lifecycle::Moving);
+        self.publish_saved_tokens(&saved);
         let claim = ClaimAddress::new(&saved, self.options.descriptor.clone());
         let location = claim.wait_for_grant(&self.shared, &self.list_seeds()).await?;
         self.log_file.save_location(location.clone()).await;
@@ -182,6 +188,7 @@ impl Supervisor {
         random: &mut Xoshiro256PlusPlus,
     ) -> Option<SavedState> {
         let (applicant, seeds) = (self.create_applicant(mark.disk_nonce), self.list_seeds());
+        self.publish_saved_tokens(&saved);
         let origin = Origin::Backup { cluster_id: saved.checkpoint.cluster_id };
         let Some(copy) = MarkedCopy::new(self.shared.clone(), applicant.clone(), saved, mark)
         else {

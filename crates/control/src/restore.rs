@@ -3,6 +3,7 @@
 //! The operator marks each copy. The marked nodes find each other through their seeds, and never use
 //! an address from their logs. The *source* is the one with the newest log. Once it has heard from
 //! every member, it appends an entry with a new cluster ID, and the others join it as founders do.
+//! If that is interrupted and all are marked again, the source is one that had joined.
 
 mod copy;
 
@@ -53,7 +54,7 @@ impl Offer {
     /// The highest is that of the source. As in an election, the newest log of a majority has every
     /// committed entry.
     fn get_rank(&self) -> impl Ord + use<> {
-        (self.can_be_source, self.summary.last_position, self.summary.index)
+        (self.can_be_source, self.summary.get_log_version(), self.summary.index)
     }
 }
 
@@ -225,14 +226,14 @@ impl MarkedCopy {
 
     fn compare_offer(&self, other: &Offer) -> Result<(), Blocker> {
         let (local, node) = (&self.offer, other.summary.index);
-        if other.summary.cluster_id != local.summary.cluster_id {
+        if !other.summary.shares_history_with(&local.summary) {
             Err(Blocker::OtherCluster(node))
         } else if other.absent_nodes != local.absent_nodes {
             // Two nodes that ignore each other would both be sources.
             Err(Blocker::OtherAbsentNodes(node))
         } else if other.get_rank() > local.get_rank() {
             Err(Blocker::NewerCopy(node))
-        } else if other.summary.last_position > local.summary.last_position {
+        } else if other.summary.get_log_version() > local.summary.get_log_version() {
             Err(Blocker::UnusableNewerCopy(node))
         } else {
             Ok(())
@@ -246,7 +247,8 @@ impl MarkedCopy {
         participants: &[Arc<Participant>],
         tuning: &Tuning,
     ) -> Result<State, ControlError> {
-        let outdated_nodes = self.list_outdated_nodes(participants, tuning);
+        let state = self.apply_entries(self.checkpoint.clone(), self.entries.clone()).await?;
+        let outdated_nodes = self.list_outdated_nodes(&state, participants, tuning);
         let disks = participants.iter().map(|participant| {
             let is_current = !outdated_nodes.contains(&participant.applicant.index);
             let offer = participant.offer.as_ref().filter(|_| is_current);
@@ -256,11 +258,8 @@ impl MarkedCopy {
         let data = Payload::Restore(Restore { cluster_id, disks: disks.collect() }).encode();
         let last = self.offer.summary.last_position;
         let position = Position { term: last.term + 1, index: last.index + 1 };
-        let (shared, state, mut entries) =
-            (self.shared.clone(), self.checkpoint.clone(), self.entries.clone());
-        entries.push(Entry { position, is_configuration: false, data });
-        let apply = move || apply_entries(&shared, state, &entries);
-        let (state, _) = self.shared.tasks.run_blocking(apply).await?;
+        let entry = Entry { position, is_configuration: false, data };
+        let state = self.apply_entries(state, vec![entry]).await?;
         self.shared.table.sync_through(position.index).await?;
         tracing::warn!(
             cluster_id = format!("{cluster_id:016x}"),
@@ -271,23 +270,47 @@ impl MarkedCopy {
         Ok(state)
     }
 
-    /// The copies that may lack data which their nodes acknowledged.
+    async fn apply_entries(
+        &self,
+        state: State,
+        entries: Vec<Entry>,
+    ) -> Result<State, ControlError> {
+        let shared = self.shared.clone();
+        let apply = move || apply_entries(&shared, state, &entries);
+        Ok(self.shared.tasks.run_blocking(apply).await?.0)
+    }
+
+    /// The copies that may lack data which their nodes acknowledged. `state` follows the local log.
     fn list_outdated_nodes(
         &self,
+        state: &State,
         participants: &[Arc<Participant>],
         tuning: &Tuning,
     ) -> BTreeSet<NodeIndex> {
-        let offers = participants.iter().filter_map(|participant| participant.offer.as_ref());
-        let copies = Vec::from_iter(offers.map(|offer| &offer.summary));
+        let offers = participants.iter().filter_map(|p| Some((&p.applicant, p.offer.as_ref()?)));
+        let (offers, earlier_offers): (Vec<_>, Vec<_>) =
+            offers.partition(|(_, offer)| offer.summary.cluster_id == state.cluster_id);
+        let copies = Vec::from_iter(offers.iter().map(|(_, offer)| &offer.summary));
         let mut nodes = CopySummary::list_outdated_nodes(&copies);
-        if !nodes.is_empty() {
-            // The copies were taken at different times. In a large cluster or an early release, too
-            // few peers learned of a restart to expose each old one.
-            let is_large = self.members.len() > tuning.scale.max_direct_member_count;
+        // The copies were taken at different times. In an early release, too few peers learned of a
+        // restart to expose each old one, above all in a large cluster.
+        let is_large = self.members.len() > tuning.scale.max_direct_member_count;
+        let has_logged_restarts = is_large && !state.restart_stamps.is_empty();
+        if !nodes.is_empty() && !has_logged_restarts {
             let commit_index = self.offer.summary.commit_index;
             let doubtful =
                 copies.iter().filter(|c| is_large || c.last_position.index < commit_index);
             nodes.extend(doubtful.map(|copy| copy.index));
+        }
+        nodes.extend(copies.iter().filter(|c| c.precedes_logged_restart(state)).map(|c| c.index));
+        // A copy of an earlier cluster is complete only if its node was restored from it, and never ran.
+        for (applicant, _) in earlier_offers {
+            let incarnation = state.membership.find_incarnation(applicant);
+            if incarnation
+                .is_none_or(|i| copies.iter().any(|c| c.has_heard_from(applicant.index, i)))
+            {
+                nodes.insert(applicant.index);
+            }
         }
         nodes
     }
@@ -296,7 +319,8 @@ impl MarkedCopy {
     /// log is replaced, so that the source never has the only usable log and table.
     pub async fn update_table(&self, state: &State) -> Result<(), ControlError> {
         let last_position = self.offer.summary.last_position;
-        let is_prefix = state.restore_point.is_some_and(|point| last_position <= point.position)
+        let restore_point = state.find_restore_point(self.offer.summary.cluster_id);
+        let is_prefix = restore_point.is_some_and(|point| last_position <= point.position)
             && !state.contradicts(self.checkpoint.compute_history_point(&self.entries));
         if !is_prefix || self.shared.table.is_damaged() {
             clear_table(&self.shared).await?;

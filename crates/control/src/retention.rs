@@ -1,7 +1,7 @@
 //! Reads of roots, pins and tombstones. All are local, and current only after a read barrier.
 
 use crate::record::{Records, RetentionKey, Value, derive_tenant_job_key};
-use crate::state::State;
+use crate::state::{SkippedEpochs, State};
 use crate::{Control, ControlError, JobEntry, Protection, RootSet, TenantRetention, TreeRoot};
 use hashfold_model::{Hash, JobId, TenantId, WriteCondition};
 use std::sync::Arc;
@@ -14,8 +14,10 @@ const MAX_EXPIRED_PROTECTION_COUNT: usize = 10_000;
 #[derive(Clone, Debug)]
 pub struct RetentionStatus {
     pub tenant: TenantId,
-    /// The number of removals that have begun.
+    /// That of the last removal that has begun. A restore raises it too.
     pub epoch: u64,
+    pub has_removals: bool,
+    skipped_epochs: SkippedEpochs,
     pub job_count: u64,
     pub ref_root_count: u64,
     /// The tenant may have uploaded trees that are in no root.
@@ -31,10 +33,27 @@ impl RetentionStatus {
         let retention = state.retention.tenants.get(&tenant).cloned().unwrap_or_default();
         let needs_migration = !state.retention.has_only_rooted_trees && !retention.has_migrated;
         let ref_root_count = state.refs.get(&tenant).map_or(0, |refs| refs.root_count);
-        Self { tenant, epoch, job_count, ref_root_count, needs_migration, retention }
+        let (has_removals, skipped_epochs) =
+            (state.has_removals(tenant), state.get_skipped_epochs(tenant));
+        Self {
+            tenant,
+            epoch,
+            has_removals,
+            skipped_epochs,
+            job_count,
+            ref_root_count,
+            needs_migration,
+            retention,
+        }
     }
 
-    /// The number of removals that have ended.
+    /// The epochs of the removals after `epoch` that have begun.
+    pub fn iterate_later_epochs(&self, epoch: u64) -> impl Iterator<Item = u64> {
+        let find_next = |epoch: &u64| Some(self.skipped_epochs.find_next_epoch(*epoch));
+        std::iter::successors(find_next(&epoch), find_next).take_while(|next| *next <= self.epoch)
+    }
+
+    /// The removals through this epoch have ended.
     pub fn get_closed_epoch(&self) -> u64 {
         self.epoch - u64::from(self.retention.open_removal.is_some())
     }
@@ -82,13 +101,15 @@ impl Control {
     }
 
     fn has_removals(&self, tenant: TenantId) -> bool {
-        self.shared.state.borrow().get_tenant(tenant).is_ok_and(|entry| entry.deletion_epoch > 0)
+        self.shared.state.borrow().has_removals(tenant)
     }
 
-    /// The epoch in which `tenant` last removed the object, or 0.
+    /// The epoch in which `tenant` last removed the object, or 0. A tenant that a restore has forgotten
+    /// has removed every object in the greatest epoch.
     pub fn read_tombstone(&self, tenant: TenantId, hash: Hash) -> Result<u64, ControlError> {
         if !self.has_removals(tenant) {
-            return Ok(0);
+            let is_forgotten = self.shared.state.borrow().is_tenant_forgotten(tenant);
+            return Ok(if is_forgotten { u64::MAX } else { 0 });
         }
         Ok(match self.read_row(RetentionKey::Tombstone(hash).derive_key(tenant))? {
             Some(Value::Tombstone(epoch)) => epoch,
@@ -150,7 +171,8 @@ impl Control {
 
     /// Whether the tenant's first removal was a deletion of store format 1, which announced nothing.
     pub fn has_version_1_deletions(&self, tenant: TenantId) -> Result<bool, ControlError> {
-        let key = RetentionKey::Removal(1).derive_key(tenant);
+        let first_epoch = self.shared.state.borrow().get_skipped_epochs(tenant).find_next_epoch(0);
+        let key = RetentionKey::Removal(first_epoch).derive_key(tenant);
         Ok(self.has_removals(tenant) && self.read_row(key)?.is_none())
     }
 

@@ -6,10 +6,12 @@ use crate::lifecycle::Lifecycle;
 use crate::state::{Faults, State};
 use crate::suspension::SuspendDetector;
 use crate::table::LocalTable;
-use hashfold_model::{ClusterView, NodeIndex};
+use crate::{Stamp, Token};
+use hashfold_model::{ClusterView, DiskId, Hash, NodeIndex};
 use hashfold_transport::{Tasks, Transport, watch};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use tokio::sync::Notify;
@@ -53,6 +55,10 @@ pub struct Shared {
     pub lease: watch::Sender<LeaseStatus>,
     suspend_detector: SuspendDetector,
     pub status: Mutex<ControlStatus>,
+    /// `None` until the node is a member.
+    pub stamp: Mutex<Option<(DiskId, Stamp)>>,
+    /// The tokens in the log file, for a node that has no state before it is a member.
+    pub saved_tokens: Mutex<Arc<BTreeMap<Hash, Token>>>,
     /// The latest barrier ticket that a reader took.
     pub barrier_ticket: AtomicU64,
     pub barrier: watch::Sender<BarrierProgress>,
@@ -87,6 +93,8 @@ impl Shared {
             lease: watch::Sender::default(),
             suspend_detector,
             status: Mutex::default(),
+            stamp: Mutex::default(),
+            saved_tokens: Mutex::default(),
             barrier_ticket: AtomicU64::new(0),
             barrier: watch::Sender::default(),
             is_cut_off: AtomicBool::new(false),

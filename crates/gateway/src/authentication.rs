@@ -124,9 +124,11 @@ async fn identify_caller(gateway: &Gateway, token: &str) -> Result<Caller> {
 /// Accepts a token from this node's state, which may be stale. Use it only for the node's own counters.
 pub async fn identify_caller_locally(gateway: &Gateway, headers: &HeaderMap) -> Result<Caller> {
     let token = find_token(headers)?;
-    match find_caller(gateway, token) {
-        Ok(caller) => Ok(caller),
-        Err(_) => identify_caller(gateway, token).await,
+    match gateway.node.control().authenticate_locally(token) {
+        Some(Principal { tenant, role }) => {
+            Ok(Caller { tenant, role, token_hash: hash_token(token) })
+        }
+        None => identify_caller(gateway, token).await,
     }
 }
 

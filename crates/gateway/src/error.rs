@@ -53,6 +53,10 @@ impl ApiError {
         Self::new(ErrorCode::UnknownObjects, message).with_hashes(hashes)
     }
 
+    pub fn get_code(&self) -> ErrorCode {
+        self.body.code
+    }
+
     fn with_hashes(mut self, hashes: &[Hash]) -> Self {
         self.body.hashes = hashes.iter().copied().take(MAX_LISTED_HASH_COUNT).collect();
         self
@@ -108,6 +112,7 @@ impl From<ControlError> for ApiError {
             ControlError::Rejected(Rejection::UnknownToken(_) | Rejection::UnknownTenant(_)) => {
                 Self::new(ErrorCode::NotFound, error)
             }
+            ControlError::Rejected(Rejection::StaleQuotas) => Self::new(ErrorCode::Conflict, error),
             ControlError::Rejected(Rejection::RevokedToken) => {
                 Self::new(ErrorCode::Unauthenticated, error)
             }

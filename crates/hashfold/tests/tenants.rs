@@ -552,3 +552,21 @@ fn tenants_that_fill_the_job_table_block_no_other_and_the_operator_cancels_their
     // The bill has more than one page.
     assert_eq!(cluster.expect_success(&["usage", "--tenant", "third"]).parse_records().len(), 204);
 }
+
+#[test]
+fn a_delayed_change_of_quotas_spares_later_ones() {
+    let cluster = Cluster::start(1);
+    cluster.create_token("alpha", "admin");
+    let (endpoint, token) = (cluster.get_node(0).endpoint, cluster.get_client_options().token);
+    let send_first_change = || {
+        let route = "PUT /v1/tenants/alpha/quotas?version=0";
+        common::send_request(&endpoint, Some(&token), route, br#"{"storage_bytes": 9000}"#)
+    };
+    for _ in 0..2 {
+        assert_eq!(send_first_change().expect_status(200).parse_json()["quota_version"], 1);
+    }
+    cluster.expect_success(&["tenant", "set-quotas", "alpha", "--storage-bytes", "1000"]);
+    send_first_change().expect_status(409);
+    let record = cluster.expect_success(&["tenant", "list"]).get_last_record();
+    assert_eq!(record["quotas"]["storage_bytes"], 1000);
+}

@@ -13,9 +13,10 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use hashfold_model::{
     ChangeId, ClusterView, Hash, HashRange, Location, NodeIndex, Object, REPLICA_COUNT, Set,
-    StepRecord,
+    StepRecord, TenantId,
 };
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 
 const CONCURRENT_READ_COUNT: usize = 32;
 
@@ -85,12 +86,12 @@ impl Replication {
             })
     }
 
-    /// Judges object records by the tombstones through `closed_epochs`, which is indexed by tenant.
+    /// Judges object records by the tombstones through `closed_epochs`.
     /// `None` selects all tombstones. It reads the control table, and blocks.
     pub fn inspect_object_records(
         &self,
         records: &[ExportedRecord],
-        closed_epochs: Option<&[u64]>,
+        closed_epochs: Option<&BTreeMap<TenantId, u64>>,
     ) -> Result<Vec<ExportedObject>, Unavailable> {
         let router = self.state.create_router();
         let inspect_record = |ExportedRecord { table, key, value }: &ExportedRecord| {
@@ -99,7 +100,9 @@ impl Replication {
             for grant in &record.grants {
                 let tombstone = self.state.read_tombstone(grant.tenant, *key)?;
                 let is_later = closed_epochs.is_some_and(|epochs| {
-                    tombstone > epochs.get(grant.tenant.0 as usize).copied().unwrap_or(0)
+                    // A tenant that a restore has forgotten has the greatest tombstone from the start.
+                    (epochs.get(&grant.tenant).copied().unwrap_or(0) + 1..u64::MAX)
+                        .contains(&tombstone)
                 });
                 let state = grant.get_state(if is_later { 0 } else { tombstone });
                 is_granted |= state != GrantState::Revoked;

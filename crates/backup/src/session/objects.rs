@@ -5,9 +5,10 @@ use crate::format::{PART_BYTES, Segment};
 use crate::segments::UploadSegment;
 use crate::{BackupError, Result};
 use futures::{StreamExt, stream};
-use hashfold_model::{Hash, Location, Map, NodeIndex};
+use hashfold_model::{Hash, Location, Map, NodeIndex, TenantId};
 use hashfold_replication::{ExportedObject, ExportedRecord};
 use hashfold_store::is_large_blob;
+use std::collections::BTreeMap;
 use std::{sync::Arc, time::Duration};
 use tokio::time::Instant;
 
@@ -19,7 +20,7 @@ const LOST_OBJECT_RETRY_INTERVAL: Duration = Duration::from_secs(60);
 #[derive(Default)]
 pub struct ObjectQueue {
     /// Those of the round's control state. A later removal does not excuse an object's absence.
-    closed_epochs: Arc<Vec<u64>>,
+    closed_epochs: Arc<BTreeMap<TenantId, u64>>,
     queued: Map<Hash, ExportedRecord>,
     /// Their upload has failed in this round.
     unreadable: Map<Hash, ExportedRecord>,
@@ -68,12 +69,11 @@ impl Session<'_> {
     async fn inspect_records(
         &self,
         records: Vec<ExportedRecord>,
-        closed_epochs: Option<Arc<Vec<u64>>>,
+        closed_epochs: Option<Arc<BTreeMap<TenantId, u64>>>,
     ) -> Result<Vec<ExportedObject>> {
         let replication = self.backup.replication.clone();
-        let inspect = move || {
-            replication.inspect_object_records(&records, closed_epochs.as_ref().map(|e| &e[..]))
-        };
+        let inspect =
+            move || replication.inspect_object_records(&records, closed_epochs.as_deref());
         Ok(self.backup.options.tasks.run_blocking(inspect).await?)
     }
 
@@ -82,7 +82,10 @@ impl Session<'_> {
     }
 
     /// Queues the objects that earlier rounds could not read, and forgets the lost ones that are removed.
-    pub(super) async fn begin_uploads(&mut self, closed_epochs: Vec<u64>) -> Result<()> {
+    pub(super) async fn begin_uploads(
+        &mut self,
+        closed_epochs: BTreeMap<TenantId, u64>,
+    ) -> Result<()> {
         let queue = &mut self.objects;
         queue.closed_epochs = Arc::new(closed_epochs);
         queue.queued.extend(queue.unreadable.drain());
@@ -149,14 +152,18 @@ impl Session<'_> {
 
     /// Fails unless each unreadable object is lost. One that was removed after the round's control state
     /// is not, so a later state must be saved instead.
-    pub(super) async fn count_lost_objects(&mut self, has_all_members: bool) -> Result<u64> {
+    pub(super) async fn count_lost_objects(&mut self, silent_node_count: usize) -> Result<u64> {
         let unreadable = &self.objects.unreadable;
         if let Some(&hash) = unreadable.keys().next() {
             let count = unreadable.len();
             let error = BackupError::Unavailable(format!("{count} objects are unreadable: {hash}"));
-            has_all_members.then_some(()).ok_or(error.clone())?;
             let hashes = unreadable.keys().copied().collect();
-            let missing_hashes = self.backup.replication.find_missing_objects(hashes).await;
+            let mut missing_hashes = self.backup.replication.find_missing_objects(hashes).await;
+            // Fewer nodes cannot hide an object that has all its replicas or shards.
+            if silent_node_count >= hashfold_model::REPLICA_COUNT {
+                let lost_hashes = self.backup.replication.find_lost_objects(&missing_hashes).await;
+                missing_hashes.retain(|hash| lost_hashes.contains(hash));
+            }
             self.backup.control.wait_for_read_barrier().await?;
             let records = missing_hashes.iter().map(|hash| unreadable[hash].clone()).collect();
             let objects = self.inspect_records(records, None).await?;

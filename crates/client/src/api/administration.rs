@@ -110,6 +110,8 @@ pub struct Quotas {
 pub struct TenantRecord {
     pub name: String,
     pub quotas: Quotas,
+    /// Counts the changes of the quotas, the weight and the monthly credits.
+    pub quota_version: u64,
     /// The tenant's share of the cluster relative to other tenants.
     pub weight: u32,
     pub monthly_credits: Option<u64>,

@@ -7,7 +7,7 @@ use crate::record::{Record, Records, derive_marker_key};
 use crate::state::State;
 use crate::{Command, Control, ControlError};
 use bytes::Bytes;
-use hashfold_model::Hash;
+use hashfold_model::{Hash, TenantId};
 use hashfold_store::{Result, Table};
 use parking_lot::Mutex;
 use std::cell::RefCell;
@@ -77,8 +77,8 @@ pub struct ControlChanges {
     state: State,
     /// The rows that were written since the previous call.
     pub rows: TableRows,
-    /// Indexed by tenant: the number of removals that have ended in `state`.
-    pub closed_epochs: Vec<u64>,
+    /// Each tenant's last epoch whose removal has ended in `state`.
+    pub closed_epochs: BTreeMap<TenantId, u64>,
 }
 
 /// A node has at most one. After an error, the caller starts another and scans again.
@@ -130,8 +130,8 @@ impl Capture {
 
     /// The state of `changes`, without what describes this cluster's machines and log.
     ///
-    /// Records that were read after `changes` may name later tenants, whose IDs a restored cluster must not
-    /// assign again. So it also has each tenant that this node knows now, as it was when it was created.
+    /// Records that were read after `changes` may name later tenants, whose objects a restore would
+    /// discard. So it also has each tenant that this node knows now, as it was when it was created.
     pub async fn encode_state(&self, ControlChanges { mut state, .. }: ControlChanges) -> Bytes {
         state.add_later_tenants(&self.control.shared.state.borrow());
         self.control.shared.tasks.run_blocking(move || state.encode_portable()).await

@@ -30,7 +30,9 @@ impl Consensus {
         } else if is_fenced {
             let successor_address = successor.map(|member| member.descriptor.address.clone());
             self.send_message(from.0, Body::Retired { token, successor_address });
-        } else if let Err(stamp) = self.peer_stamps.record_stamp(from, stamp) {
+        } else if let Some(stamp) = (self.state.find_later_restart(from, stamp))
+            .or_else(|| self.peer_stamps.record_stamp(from, stamp).err())
+        {
             self.send_message(from.0, Body::CounterRegression { disk: from, stamp });
         } else {
             self.disconnected_peers.remove(&from.0);

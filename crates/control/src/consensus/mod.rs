@@ -22,6 +22,8 @@ mod reader_rounds;
 mod router;
 mod saved_state;
 mod stamps;
+
+pub use {message::Stamp, stamps::indicates_rollback};
 #[cfg(test)]
 mod tests;
 mod transition;
@@ -38,7 +40,7 @@ use crate::options::{Timeouts, Tuning};
 use crate::state::{Configuration, Membership, State};
 use hashfold_model::{DiskId, NodeIndex, Set};
 use hashfold_transport::FencingToken;
-use message::{Body, Envelope, Stamp};
+use message::{Body, Envelope};
 use raft::StateRole;
 use raft::eraftpb::Message;
 use raft_adapter::{LogTail, Raft, decode_id};
@@ -308,6 +310,10 @@ impl Consensus {
 
     fn get_last_position(&self) -> Position {
         self.raft.store().get_last_position()
+    }
+
+    pub fn get_stamp(&self) -> Stamp {
+        self.stamp
     }
 
     fn is_small_cluster(&self) -> bool {

@@ -4,6 +4,7 @@ use crate::ControlError;
 use crate::consensus::SavedState;
 use crate::entry::{Entry, Payload, Position};
 use crate::log_file::{LogContents, LogFile};
+use crate::state::{RestorePoint, State};
 use hashfold_model::NodeIndex;
 use hashfold_store::Disk;
 use hashfold_transport::Tasks;
@@ -28,6 +29,8 @@ pub struct RestoreMark {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CopySummary {
     pub cluster_id: u64,
+    /// The restores that led to this cluster, oldest first.
+    restore_points: Vec<RestorePoint>,
     pub index: NodeIndex,
     /// Where the directory was written.
     pub address: String,
@@ -48,6 +51,7 @@ impl CopySummary {
         let checkpoint = saved.checkpoint.position;
         Self {
             cluster_id: saved.checkpoint.cluster_id,
+            restore_points: saved.checkpoint.list_restore_points(),
             index,
             address: saved.location.address.clone(),
             commit_index: saved.updates.last().map_or(checkpoint.index, |last| last.commit_index),
@@ -55,6 +59,32 @@ impl CopySummary {
             version: (saved.incarnation, saved.get_sync_count()),
             peer_versions,
         }
+    }
+
+    /// Orders the copies of one history by the age of their logs.
+    pub fn get_log_version(&self) -> impl Ord + use<> {
+        (self.restore_points.len(), self.last_position)
+    }
+
+    /// Whether both are from one cluster, or one has yet to join the restore that led to the other.
+    pub fn shares_history_with(&self, other: &Self) -> bool {
+        let precedes = |earlier: &Self, later: &Self| {
+            later.restore_points.iter().any(|point| {
+                point.cluster_id == earlier.cluster_id && earlier.last_position <= point.position
+            })
+        };
+        self.cluster_id == other.cluster_id || precedes(self, other) || precedes(other, self)
+    }
+
+    /// Whether the node ran in this copy's cluster, as far as this copy knows.
+    pub(super) fn has_heard_from(&self, node: NodeIndex, incarnation: u32) -> bool {
+        self.peer_versions.iter().any(|(peer, known)| *peer == node && known.0 >= incarnation)
+    }
+
+    /// Whether the node restarted after this copy, according to a `state` of the same cluster.
+    pub(super) fn precedes_logged_restart(&self, state: &State) -> bool {
+        let restart = state.restart_stamps.get(&self.index);
+        restart.is_some_and(|(incarnation, stamp)| self.version < (*incarnation, stamp.sync_count))
     }
 
     /// The nodes that, according to another of `copies`, continued to run after their own copy.
@@ -90,6 +120,7 @@ pub struct DirectoryCopy {
     pub members: BTreeSet<NodeIndex>,
     /// `Some` if the directory is marked for a restore.
     pub absent_nodes: Option<BTreeSet<NodeIndex>>,
+    disk_nonce: Option<u64>,
     log_file: LogFile,
 }
 
@@ -97,15 +128,16 @@ impl DirectoryCopy {
     /// `None` if `disk` has no control log, or a damaged one. Blocks.
     pub fn open(disk: Arc<dyn Disk>, tasks: &Tasks) -> Result<Option<Self>, ControlError> {
         let (log_file, index, contents) = LogFile::open_at_any_index(disk, tasks)?;
-        let (saved, absent_nodes) = match contents {
+        let (saved, mark) = match contents {
             LogContents::Intact(saved) => (saved, None),
-            LogContents::Marked(saved, mark) => (saved, Some(mark.absent_nodes)),
+            LogContents::Marked(saved, mark) => (saved, Some(mark)),
             LogContents::Empty(_) | LogContents::Damaged => return Ok(None),
         };
         Ok(index.zip(saved.list_entries()).map(|(index, entries)| Self {
             summary: CopySummary::new(index, &saved, &entries),
             members: list_members(&saved, &entries),
-            absent_nodes,
+            disk_nonce: mark.as_ref().map(|mark| mark.disk_nonce),
+            absent_nodes: mark.map(|mark| mark.absent_nodes),
             log_file,
         }))
     }
@@ -117,6 +149,8 @@ impl DirectoryCopy {
         disk_nonce: u64,
         absent_nodes: BTreeSet<NodeIndex>,
     ) -> Result<(), ControlError> {
+        // An interrupted restore may have recorded the directory under its first nonce.
+        let disk_nonce = self.disk_nonce.unwrap_or(disk_nonce);
         Ok(self.log_file.save_restore_mark(RestoreMark { disk_nonce, absent_nodes }).await?)
     }
 }

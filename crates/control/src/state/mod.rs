@@ -12,6 +12,7 @@ mod earlier_stability;
 mod history;
 mod job_shares;
 mod jobs;
+mod lineage;
 mod loss_registry;
 mod membership;
 #[cfg(test)]
@@ -24,6 +25,7 @@ mod refunds;
 mod restore;
 pub mod retention;
 mod reviews;
+mod saved_tokens;
 mod slow_nodes;
 mod stability;
 mod statements;
@@ -36,6 +38,7 @@ pub use drains::{DrainState, MembershipCommand};
 pub use earlier_stability::EarlierStability;
 pub use history::{History, HistoryPoint};
 pub use job_shares::{Share, ShareCommand, Shares};
+pub use lineage::SkippedEpochs;
 pub use loss_registry::{HolderDisk, LossRegistry, LossRegistryUpdate};
 pub use membership::{Configuration, MemberState, Membership};
 pub use monthly_credits::MonthlyBalance;
@@ -67,7 +70,7 @@ pub struct State {
     pub table_index: u64,
     pub membership: Arc<Membership>,
     pub unfinished_jobs: Arc<BTreeMap<JobId, Arc<JobEntry>>>,
-    /// Indexed by `TenantId`.
+    /// Sorted by ID.
     pub tenants: Arc<Vec<Arc<Tenant>>>,
     pub tokens: Arc<BTreeMap<Hash, Token>>,
     pub faults: Arc<Faults>,
@@ -105,6 +108,11 @@ pub struct State {
     pub monthly_credits: Arc<BTreeMap<TenantId, Arc<monthly_credits::MonthlyCredits>>>,
     /// The epochs of each unfinished job that ended without a failure of its coordinator.
     pub clean_job_epochs: Arc<BTreeMap<JobId, BTreeSet<u32>>>,
+    pub lineage: Arc<lineage::Lineage>,
+    /// The number of changes of each tenant's quotas in entries of format 7 or later.
+    pub quota_versions: Arc<BTreeMap<TenantId, u64>>,
+    /// In a large cluster, each node's incarnation and stamp after its last restart.
+    pub restart_stamps: Arc<BTreeMap<NodeIndex, (u32, crate::Stamp)>>,
 }
 
 /// The entry could not be applied on this node. Applying it again to the earlier state is safe.
@@ -175,15 +183,7 @@ impl State {
         }
         match entry.decode_payload()? {
             Payload::Commands(proposals) => {
-                let (finished_jobs, settlement_records) = Default::default();
-                let mut transaction = Transaction {
-                    state: self,
-                    records,
-                    log_index,
-                    format_version: entry.get_format_version(),
-                    finished_jobs,
-                    settlement_records,
-                };
+                let mut transaction = Transaction::new(self, records, entry);
                 for proposal in proposals {
                     let command = wire::decode(&proposal.command)?;
                     let result = match transaction.apply_command(command, proposal.proposer) {
@@ -245,7 +245,13 @@ impl State {
     }
 }
 
-impl<R: Records> Transaction<'_, R> {
+impl<'a, R: Records> Transaction<'a, R> {
+    fn new(state: &'a mut State, records: &'a R, entry: &Entry) -> Self {
+        let (log_index, format_version) = (entry.position.index, entry.get_format_version());
+        let (finished_jobs, settlement_records) = Default::default();
+        Self { state, records, log_index, format_version, finished_jobs, settlement_records }
+    }
+
     fn apply_command(
         &mut self,
         command: Command,
@@ -303,6 +309,10 @@ impl<R: Records> Transaction<'_, R> {
             Command::SetWeight { tenant, weight } => self.state.set_weight(tenant, weight)?,
             Command::SetMonthlyLimit { tenant, limit } => {
                 self.state.set_monthly_limit(tenant, limit)?
+            }
+            Command::RecordRestart { disk, stamp } => self.state.record_restart(disk, stamp),
+            Command::ReplaceQuotaVersion { tenant, version } => {
+                self.state.replace_quota_version(tenant, version)?
             }
             Command::SetQuotas { tenant, quotas } => {
                 self.state.edit_tenant(tenant)?.quotas = quotas

@@ -7,13 +7,15 @@ use crate::RetentionStatus;
 use crate::entry::{Applicant, Position};
 use crate::log_file::FORMAT_VERSION;
 use bytes::Bytes;
+use hashfold_model::TenantId;
 use hashfold_model::wire::{self, DecodeError};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 impl State {
-    pub(crate) fn list_closed_epochs(&self) -> Vec<u64> {
+    pub(crate) fn list_closed_epochs(&self) -> BTreeMap<TenantId, u64> {
         let statuses = self.tenants.iter().map(|t| RetentionStatus::from_state(self, t.id));
-        statuses.map(|status| status.get_closed_epoch()).collect()
+        statuses.map(|status| (status.tenant, status.get_closed_epoch())).collect()
     }
 
     pub(crate) fn add_later_tenants(&mut self, later_state: &Self) {
@@ -34,6 +36,7 @@ impl State {
         if let Some(settings) = &mut Arc::make_mut(&mut self.backup).settings {
             settings.destination.clear();
         }
+        Arc::make_mut(&mut self.lineage).earlier_restore_points.clear();
         let state = Self {
             cluster_id: 0,
             restore_point: None,
@@ -48,6 +51,7 @@ impl State {
             capacities: Arc::default(),
             slow_nodes: Arc::default(),
             bypassed_holders: Arc::default(),
+            restart_stamps: Arc::default(),
             ..self
         };
         wire::encode_versioned(FORMAT_VERSION, &state).into()
@@ -70,6 +74,7 @@ impl State {
             (member.voting_incarnation, member.is_up) = (Some(member.incarnation), true);
         }
         self.cluster_id = cluster_id;
+        self.skip_forgotten_identifiers();
         self.record_machines(&previous);
         self.reassign_jobs();
     }

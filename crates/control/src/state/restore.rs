@@ -5,6 +5,7 @@ use crate::entry::{Applicant, Position};
 use hashfold_transport::FencingToken;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Restore {
@@ -19,7 +20,7 @@ pub struct RestoredDisk {
     pub token: Option<FencingToken>,
 }
 
-/// The cluster from which this one was restored, and the last entry that they share.
+/// A cluster from which this one was restored, and the last entry that they share.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RestorePoint {
     pub cluster_id: u64,
@@ -31,9 +32,14 @@ impl State {
     /// incarnation, so its data is repaired or reported as lost, like that of any replaced disk.
     pub(super) fn apply_restore(&mut self, restore: Restore, previous_position: Position) {
         let cluster_id = std::mem::replace(&mut self.cluster_id, restore.cluster_id);
-        self.restore_point = Some(RestorePoint { cluster_id, position: previous_position });
+        let point = RestorePoint { cluster_id, position: previous_position };
+        let earlier_point = self.restore_point.replace(point);
+        Arc::make_mut(&mut self.lineage).earlier_restore_points.extend(earlier_point);
+        self.skip_forgotten_identifiers();
+        // Each node counts its syncs from 0 again.
+        self.restart_stamps = Arc::default();
         // The bucket belongs to the original cluster, which may still run.
-        std::sync::Arc::make_mut(&mut self.backup).settings = None;
+        Arc::make_mut(&mut self.backup).settings = None;
         let previous = self.membership.clone();
         let disks = restore.disks.into_iter().map(|disk| (disk.applicant.index, disk));
         let mut disks = BTreeMap::from_iter(disks);

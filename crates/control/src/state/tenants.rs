@@ -9,8 +9,13 @@ use std::sync::Arc;
 const MAX_NAME_BYTES: usize = 256;
 
 impl State {
+    fn find_tenant_offset(&self, id: TenantId) -> Result<usize, Rejection> {
+        let offset = self.tenants.binary_search_by_key(&id, |tenant| tenant.id);
+        offset.map_err(|_| Rejection::UnknownTenant(id))
+    }
+
     pub fn get_tenant(&self, id: TenantId) -> Result<&Tenant, Rejection> {
-        self.tenants.get(id.0 as usize).map(Arc::as_ref).ok_or(Rejection::UnknownTenant(id))
+        Ok(&self.tenants[self.find_tenant_offset(id)?])
     }
 
     pub fn find_tenant(&self, name: &str) -> Option<&Tenant> {
@@ -18,8 +23,8 @@ impl State {
     }
 
     pub(super) fn edit_tenant(&mut self, id: TenantId) -> Result<&mut Tenant, Rejection> {
-        let tenant = Arc::make_mut(&mut self.tenants).get_mut(id.0 as usize);
-        tenant.map(Arc::make_mut).ok_or(Rejection::UnknownTenant(id))
+        let offset = self.find_tenant_offset(id)?;
+        Ok(Arc::make_mut(&mut Arc::make_mut(&mut self.tenants)[offset]))
     }
 
     pub(super) fn create_tenant(&mut self, name: String) -> Result<(), Rejection> {
@@ -36,7 +41,7 @@ impl State {
     }
 
     pub(super) fn insert_tenant(&mut self, name: String) {
-        let id = TenantId(self.tenants.len() as u32);
+        let id = self.get_next_tenant_id();
         let (quotas, totals) = Default::default();
         let tenant = Tenant {
             id,
@@ -48,6 +53,22 @@ impl State {
             pending_deletion: None,
         };
         Arc::make_mut(&mut self.tenants).push(Arc::new(tenant));
+    }
+
+    pub(crate) fn get_quota_version(&self, tenant: TenantId) -> u64 {
+        self.quota_versions.get(&tenant).copied().unwrap_or(0)
+    }
+
+    pub(super) fn replace_quota_version(
+        &mut self,
+        tenant: TenantId,
+        version: u64,
+    ) -> Result<(), Rejection> {
+        if self.get_quota_version(tenant) != version {
+            return Err(Rejection::StaleQuotas);
+        }
+        Arc::make_mut(&mut self.quota_versions).insert(tenant, version + 1);
+        Ok(())
     }
 
     pub(super) fn begin_deletion(

@@ -1,7 +1,7 @@
 //! Clusters that are restored from copies of their disks.
 
 use crate::harness::*;
-use hashfold_control::{Command, Coverage, Tuning};
+use hashfold_control::{Command, Coverage, Principal, Role, Tuning, hash_token};
 use std::time::Duration;
 use tokio::time::sleep;
 
@@ -314,4 +314,118 @@ async fn a_restored_minority_and_the_original_majority_ignore_each_other() {
     (0..3).for_each(|node| cluster.crash_node(node));
     cluster.processes = restored_processes;
     cluster.assert_published(0..1000).await;
+}
+
+/// Marks all disks, and crashes all nodes once two have joined the restored cluster.
+async fn interrupt_restore(cluster: &mut Cluster, late_node: u32) {
+    cluster.mark_for_restore(&[]).await;
+    cluster.start_nodes((0..5).filter(|node| *node != late_node)).await;
+    // The others then retry less often than the late node.
+    sleep(Duration::from_secs(8)).await;
+    cluster.start_node(late_node).await;
+    let count_members = |cluster: &Cluster| {
+        cluster.processes.values().filter(|process| process.control.get_cluster_id() != 0).count()
+    };
+    wait_until("two nodes have joined", || count_members(cluster) >= 2).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_interrupted_restore_can_be_repeated_and_keeps_every_disk() {
+    for seed in 0..12 {
+        let mut cluster = Cluster::start_tuned(5, seed, Tuning::default()).await;
+        cluster.publish_range(0, 0..10).await;
+        for attempt in 0..=seed as u32 % 3 {
+            interrupt_restore(&mut cluster, (seed as u32 + attempt) % 5).await;
+        }
+        cluster.mark_for_restore(&[]).await;
+        cluster.start_nodes(0..5).await;
+        cluster.wait_until_settled().await;
+        cluster.assert_published(0..10).await;
+        assert!(cluster.get_control(0).get_voters().into_iter().eq((0..5).map(|n| (n, 0))));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_from_before_an_earlier_restore_counts_as_a_lost_disk() {
+    for (was_marked, is_late) in [(false, false), (true, false), (false, true)] {
+        let mut cluster = Cluster::start(5).await;
+        cluster.publish_range(0, 0..10).await;
+        cluster.crash_node(4);
+        let unmarked_copy = cluster.disks[&4].take_snapshot();
+        cluster.mark_for_restore(&[]).await;
+        let marked_copy = cluster.disks[&4].take_snapshot();
+        for first_number in [10, 20] {
+            cluster.start_nodes(0..5).await;
+            cluster.wait_until_settled().await;
+            cluster.publish_range(0, first_number..first_number + 10).await;
+            cluster.mark_for_restore(&[]).await;
+        }
+        cluster.disks[&4].roll_back(if was_marked { &marked_copy } else { &unmarked_copy });
+        cluster.mark_for_restore(if is_late { &[4] } else { &[] }).await;
+        cluster.start_nodes(0..5).await;
+        cluster.wait_until_settled().await;
+        cluster.assert_published(0..30).await;
+        assert!(!cluster.get_control(0).get_voters().contains(&(4, 0)));
+    }
+}
+
+/// Above 24 members, a restart is announced only to two peers.
+async fn copy_and_restart_nodes(seed: u64, nodes: &[u32]) -> Cluster {
+    let mut cluster = Cluster::start_tuned(28, seed, Tuning::default()).await;
+    cluster.publish_range(0, 0..10).await;
+    nodes.iter().for_each(|node| cluster.crash_node(*node));
+    let snapshots = Vec::from_iter(nodes.iter().map(|node| cluster.disks[node].take_snapshot()));
+    cluster.start_nodes(nodes.iter().copied()).await;
+    cluster.wait_until_settled().await;
+    sleep(Duration::from_secs(5)).await;
+    cluster.publish_range(0, 10..20).await;
+    sleep(Duration::from_secs(5)).await;
+    (0..28).for_each(|node| cluster.crash_node(node));
+    nodes.iter().zip(&snapshots).for_each(|(node, copy)| cluster.disks[node].roll_back(copy));
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_cluster_restores_exactly_its_outdated_copies_as_lost_disks() {
+    for outdated_nodes in [vec![27], Vec::from_iter(0..19)] {
+        let mut cluster = copy_and_restart_nodes(1, &outdated_nodes).await;
+        cluster.mark_for_restore(&[]).await;
+        cluster.start_nodes(0..28).await;
+        cluster.wait_until_settled().await;
+        let expected = (0..28).map(|node| (node, u32::from(outdated_nodes.contains(&node))));
+        assert_eq!(cluster.get_control(0).get_voters(), Vec::from_iter(expected));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_majority_of_old_copies_does_not_serve_in_a_large_cluster() {
+    for seed in 0..4 {
+        let mut cluster = copy_and_restart_nodes(seed, &Vec::from_iter(0..19)).await;
+        cluster.start_nodes((0..28).rev()).await;
+        cluster.assert_no_node_serves().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_waits_for_its_move_or_its_restore_knows_its_tokens() {
+    for is_restored in [false, true] {
+        let mut cluster = Cluster::start(3).await;
+        let principal = Principal { tenant: TENANT, role: Role::Auditor };
+        let create_token =
+            |secret| Command::CreateToken { hash: hash_token(secret), principal, created_at_ms: 0 };
+        let revocation = Command::RevokeToken { hash: hash_token("revoked") };
+        let commands = vec![create_token("active"), create_token("revoked"), revocation];
+        cluster.propose(0, Command::Batch(commands)).await.unwrap();
+        (0..3).for_each(|node| cluster.crash_node(node));
+        if is_restored {
+            cluster.mark_for_restore(&[]).await;
+        }
+        cluster.ports.insert(0, 2);
+        cluster.start_node(0).await;
+        cluster.assert_no_node_serves().await;
+        let control = cluster.get_control(0);
+        let principals = ["active", "revoked"].map(|secret| control.authenticate_locally(secret));
+        assert_eq!(principals, [Some(principal), None]);
+        assert_eq!(control.authenticate("active"), None);
+    }
 }

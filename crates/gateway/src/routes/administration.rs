@@ -2,7 +2,7 @@
 
 use crate::authentication::Caller;
 use crate::error::{ApiError, Result};
-use crate::extract::Path;
+use crate::extract::{Path, Query};
 use crate::{Gateway, GatewayState};
 use axum::{Json, body::Body, extract::State};
 use hashfold_client::api::{ErrorCode, Quotas, Role, TenantRecord, TokenRecord, TokenRequest};
@@ -147,6 +147,7 @@ fn convert_tenant(
             queued_step_count,
             ..Quotas::default()
         },
+        quota_version: control.get_quota_version(id),
         weight: control.get_tenant_weights().get_weight(id),
         monthly_credits: balance.limit,
         job_count,
@@ -171,15 +172,25 @@ async fn list_tenants(
     Ok(Json(tenants.filter(|tenant| caller.can_see_tenant(tenant.id)).map(create_record).collect()))
 }
 
+#[derive(serde::Deserialize, utoipa::IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+struct QuotaParameters {
+    /// The tenant's `quota_version`. With it, a delayed request cannot replace later quotas.
+    version: Option<u64>,
+}
+
 /// Replace a tenant's quotas
 #[utoipa::path(
-    put, path = "/v1/tenants/{name}/quotas", params(("name" = String, Path)), request_body = Quotas,
+    put, path = "/v1/tenants/{name}/quotas", params(("name" = String, Path), QuotaParameters),
+    request_body = Quotas,
     responses((status = 200, body = TenantRecord))
 )]
 async fn set_quotas(
     State(gateway): State<Gateway>,
     caller: Caller,
     Path(name): Path<String>,
+    Query(QuotaParameters { version }): Query<QuotaParameters>,
     body: Body,
 ) -> Result<Json<TenantRecord>> {
     caller.require_operator()?;
@@ -193,12 +204,24 @@ async fn set_quotas(
     let quotas = control::Quotas { storage_bytes, unfinished_job_count, queued_step_count };
     gateway.node.control().wait_for_read_barrier().await?;
     let tenant = gateway.find_tenant(&name)?;
+    let control = gateway.node.control();
+    let version = version.unwrap_or_else(|| control.get_quota_version(tenant.id));
     let commands = vec![
+        Command::ReplaceQuotaVersion { tenant: tenant.id, version },
         Command::SetQuotas { tenant: tenant.id, quotas },
         Command::SetWeight { tenant: tenant.id, weight },
         Command::SetMonthlyLimit { tenant: tenant.id, limit: monthly_credits },
     ];
-    caller.propose_command(&gateway, Command::Batch(commands)).await?;
-    gateway.node.control().wait_for_propagation().await;
-    Ok(Json(convert_tenant(gateway.node.control(), gateway.find_tenant(&name)?)))
+    let result = caller.propose_command(&gateway, Command::Batch(commands)).await;
+    let tenant = gateway.find_tenant(&name)?;
+    let (current_quotas, record) = (tenant.quotas, convert_tenant(control, tenant));
+    // An earlier attempt may have succeeded.
+    let is_applied = (current_quotas, record.weight, record.monthly_credits)
+        == (quotas, weight.get(), monthly_credits);
+    match result {
+        Err(error) if error.get_code() == ErrorCode::Conflict && is_applied => {}
+        result => drop(result?),
+    }
+    control.wait_for_propagation().await;
+    Ok(Json(record))
 }

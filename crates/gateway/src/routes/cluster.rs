@@ -167,6 +167,9 @@ async fn acknowledge_loss(
         ApiError::from(error)
             .with_message("the repair after the loss is not complete, or no majority is up")
     })?;
+    // Afterwards, because this may need the removals that the acknowledgement permits.
+    let restoration = gateway.node.storage.restore_unrecorded_objects().await;
+    restoration.map_err(|error| ApiError::from_job_error(error, "the loss"))?;
     Ok(StatusCode::NO_CONTENT)
 }
 

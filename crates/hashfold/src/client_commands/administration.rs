@@ -77,6 +77,7 @@ fn format_tenant(record: &TenantRecord) -> String {
         job_count,
         price,
         current_month_price,
+        ..
     } = record;
     let format_quota = |quota: Option<u64>| quota.map_or("unlimited".into(), |n| n.to_string());
     format!(

@@ -56,7 +56,7 @@ fn replace_shared_ports(directory: &mut ClusterDirectory) -> Result<()> {
         directory.save()?;
     }
     if origin != DirectoryOrigin::SamePath {
-        directory.save_origin()?;
+        directory.save_origin(may_be_copy)?;
     }
     Ok(())
 }

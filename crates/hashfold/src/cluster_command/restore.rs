@@ -33,11 +33,17 @@ fn open_local_copies(directory: &ClusterDirectory) -> impl Iterator<Item = Resul
     nodes.filter_map(move |node| open_node(node.index).transpose())
 }
 
-/// Two of `copies` with different cluster IDs.
+fn find_newest_copy<'a>(
+    copies: impl IntoIterator<Item = &'a DirectoryCopy>,
+) -> Option<&'a DirectoryCopy> {
+    copies.into_iter().max_by_key(|copy| copy.summary.get_log_version())
+}
+
+/// Two of `copies` that no restore combines.
 fn find_unrelated_nodes(copies: &[DirectoryCopy]) -> Option<[NodeIndex; 2]> {
-    let first = &copies.first()?.summary;
-    let other = copies.iter().find(|copy| copy.summary.cluster_id != first.cluster_id)?;
-    Some([first.index, other.summary.index])
+    let newest = &find_newest_copy(copies)?.summary;
+    let other = copies.iter().find(|copy| !copy.summary.shares_history_with(newest))?;
+    Some([newest.index, other.summary.index])
 }
 
 /// The members in the newest of `copies` that `cluster up` does not start.
@@ -119,18 +125,17 @@ pub async fn separate_relocated_cluster(path: &Path, directory: &ClusterDirector
     let outdated_nodes = CopySummary::list_outdated_nodes(&summaries);
     let has_all_members = list_unlisted_members(directory, &copies).is_empty();
     let cannot_move = unmoved_count < copies.len() && !is_majority(unmoved_count);
-    if let Some((cluster_id, absent_nodes)) =
-        copies.iter().find_map(|copy| Some((copy.summary.cluster_id, copy.absent_nodes.as_ref()?)))
-    {
+    let marked_copy = find_newest_copy(copies.iter().filter(|copy| copy.absent_nodes.is_some()));
+    if let Some(DirectoryCopy { summary, absent_nodes: Some(absent_nodes), .. }) = marked_copy {
         // A restore is in progress, and its command may have been interrupted.
         let is_unmarked = |copy: &&DirectoryCopy| {
-            copy.summary.cluster_id == cluster_id && copy.absent_nodes.is_none()
+            copy.summary.cluster_id == summary.cluster_id && copy.absent_nodes.is_none()
         };
         mark_copies(copies.iter().filter(is_unmarked), absent_nodes).await?;
     } else if cannot_move {
         ensure!(
             is_majority(copies.len())
-                && find_unrelated_nodes(&copies).is_none()
+                && summaries.iter().all(|copy| copy.cluster_id == summaries[0].cluster_id)
                 && outdated_nodes.is_empty()
                 && has_all_members,
             "the cluster in {} has new ports, and some data directories are missing or \

@@ -6,9 +6,10 @@ mod site_loss;
 use crate::common::graph::GraphText;
 use crate::common::s3_server::{ACCESS_KEY_ID, Fault, S3Server, SECRET_ACCESS_KEY};
 use crate::common::{
-    Cluster, CommandOutput, Workspace, generate_bytes, get_count, get_text, run_command,
-    send_request, wait_until,
+    Cluster, CommandOutput, HttpResponse, Workspace, generate_bytes, get_count, get_text,
+    run_command, send_request, wait_until,
 };
+use hashfold_model::Hash;
 use serde_json::{Value, json};
 
 const URL: &str = "s3://data/backup";
@@ -303,4 +304,63 @@ fn a_server_that_ignores_conditional_writes_is_refused() {
         bucket.run_command(&cluster, &["backup", "start", url]).expect_invalid_input(&[expected]);
     }
     assert_eq!(read_status(&cluster)["url"], Value::Null);
+}
+
+fn send_operator_request(cluster: &Cluster, route: &str, body: &[u8]) -> HttpResponse {
+    let options = cluster.get_client_options();
+    send_request(&options.endpoints[0], Some(&options.token), route, body)
+}
+
+/// Stores 500 blobs on seven nodes, loses three disks, and acknowledges that.
+fn lose_disks_with_uploads(bucket: &Bucket, is_protected: bool) -> (Cluster, Vec<Hash>) {
+    let cluster = bucket.start_cluster(7);
+    let paths = Vec::from_iter((0..500).map(|index| format!("files/{index}")));
+    for (seed, path) in (0..).zip(&paths) {
+        cluster.workspace.write_file(path, generate_bytes(100, seed));
+    }
+    let arguments = ["put"].into_iter().chain(paths.iter().map(String::as_str));
+    let records = cluster.expect_success(&Vec::from_iter(arguments)).parse_records();
+    let hashes: Vec<Hash> = records.iter().map(|r| get_text(r, "hash").parse().unwrap()).collect();
+    if is_protected {
+        let hash_list = Vec::from_iter(hashes.iter().flat_map(|hash| hash.0));
+        send_operator_request(&cluster, "POST /v1/objects/protect", &hash_list).expect_status(204);
+    }
+    cluster.kill_nodes(&[1, 3, 5]);
+    [1, 3, 5].into_iter().for_each(|node| cluster.wipe_node(node));
+    cluster.launch_nodes(&["cluster", "up"], &bucket.list_variables());
+    wait_until("the loss is acknowledged", || {
+        cluster.run_command(&["cluster", "acknowledge-loss"]).status == Some(0)
+            && cluster.run_command(&["cluster", "ok-to-stop", "--wait", "1"]).status == Some(0)
+    });
+    (cluster, hashes)
+}
+
+#[test]
+fn a_backup_after_a_loss_has_the_objects_that_only_packs_held() {
+    let bucket = Bucket::start();
+    let (source, hashes) = lose_disks_with_uploads(&bucket, true);
+    wait_until("repair has restored the objects with a record", || {
+        let reports = send_operator_request(&source, "GET /v1/nodes", b"").parse_json();
+        let has_all_objects = |report| get_count(report, "missing_object_count") == 0;
+        reports.as_array().is_some_and(|reports| reports.iter().all(has_all_objects))
+    });
+    bucket.run_command(&source, &["backup", "start", URL]).expect_status(0);
+    wait_until_current(&source);
+    source.kill_all_nodes();
+    let restored = bucket.restore_cluster(&source, 1, &[URL]);
+    for hash in hashes {
+        send_operator_request(&restored, &format!("GET /v1/objects/{hash}"), b"")
+            .expect_status(200);
+    }
+}
+
+#[test]
+fn a_backup_after_a_loss_continues_while_a_node_is_down() {
+    let bucket = Bucket::start();
+    let (source, _) = lose_disks_with_uploads(&bucket, false);
+    source.kill_nodes(&[6]);
+    bucket.run_command(&source, &["backup", "start", URL]).expect_status(0);
+    wait_until("a round with lost objects", || {
+        read_status(&source)["lost_object_count"].as_u64() > Some(0)
+    });
 }

@@ -324,3 +324,19 @@ fn the_command_refuses_running_nodes_and_directories_without_a_log() {
     cluster.kill_all_nodes();
     assert_refused(&["--data-directory", "cluster/node-0", "--without", "0"], "lists node 0");
 }
+
+#[test]
+fn commands_on_an_upgraded_local_cluster_do_not_reach_its_running_copy() {
+    let cluster = Cluster::start(1);
+    let hashes = put_blobs(&cluster, 0, 0..1);
+    cluster.kill_all_nodes();
+    std::fs::remove_file(cluster.workspace.get_path("cluster/origin")).unwrap();
+    copy_directory(&cluster.workspace.get_path("cluster"), &cluster.workspace.get_path("copy"));
+    for name in ["up", "down"] {
+        cluster.expect_success(&["cluster", name, "--cluster", "copy"]);
+    }
+    cluster.restart();
+    let output = cluster.run_command(&["delete", &hashes[0], "--cluster", "copy"]);
+    output.expect_invalid_input(&["hashfold cluster up"]);
+    assert_readable(&cluster, 0, &hashes);
+}

@@ -35,7 +35,10 @@ impl Node {
     pub(crate) async fn handle_health_request(self, request: GetHealth) -> HealthReport {
         match request {
             GetHealth::Only => {}
-            GetHealth::ExpediteRepairs => self.replication.expedite_repairs(),
+            GetHealth::ExpediteRepairs => {
+                self.replication.record_stop_check();
+                self.replication.expedite_repairs()
+            }
             GetHealth::AcknowledgeMissingObjects => {
                 self.replication.acknowledge_missing_objects().await
             }

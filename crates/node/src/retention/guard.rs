@@ -87,7 +87,7 @@ impl Retention {
     ) -> Result<RemovalCheck, JobError> {
         let status = self.control.get_retention_status(tenant);
         let mut announced = Set::default();
-        for epoch in epoch + 1..=status.epoch {
+        for epoch in status.iterate_later_epochs(epoch) {
             announced.extend(self.control.read_removal(tenant, epoch)?);
         }
         let mut announced_hashes = Vec::new();
@@ -178,7 +178,7 @@ impl Retention {
         RemovalGuard { tenant, epoch }: RemovalGuard,
         hashes: &[Hash],
     ) -> Result<(), JobError> {
-        if epoch == 0 {
+        if epoch == 0 || !self.control.get_retention_status(tenant).has_removals {
             return Ok(());
         }
         let mut regranted_hashes = Vec::new();
@@ -275,8 +275,9 @@ impl Retention {
         mut commands: Vec<Command>,
     ) -> Result<Result<Applied, ControlError>, JobError> {
         // A tenant without removals has no tombstone, so no tree needs to be read.
-        if self.control.get_retention_status(tenant).epoch == 0 {
-            match self.propose_in_epoch(tenant, 0, &commands).await {
+        let status = self.control.get_retention_status(tenant);
+        if !status.has_removals {
+            match self.propose_in_epoch(tenant, status.epoch, &commands).await {
                 Err(error) if is_stale_epoch(&error) => {
                     self.drop_applied_publications(&mut commands)?
                 }

@@ -45,14 +45,15 @@ impl Retention {
                     .entry(status.tenant)
                     .or_insert(closed_epoch.saturating_sub(REPEATED_REMOVAL_COUNT));
                 let mut hashes = Vec::new();
-                while *epoch < closed_epoch
-                    && let Ok(announced) = self.control.read_removal(status.tenant, *epoch + 1)
+                while let Some(next_epoch) = status.iterate_later_epochs(*epoch).next()
+                    && next_epoch <= closed_epoch
+                    && let Ok(announced) = self.control.read_removal(status.tenant, next_epoch)
                 {
                     let is_local = |hash: &Hash| self.store.has_durable_data(hash);
                     self.run_in_place(announced.len(), || {
                         hashes.extend(announced.into_iter().filter(is_local))
                     });
-                    *epoch += 1;
+                    *epoch = next_epoch;
                     tokio::task::yield_now().await;
                 }
                 if !hashes.is_empty() {

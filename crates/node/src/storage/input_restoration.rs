@@ -147,6 +147,12 @@ impl Storage {
         if lost_hashes.is_empty() {
             return !missing_hashes.is_empty();
         }
+        // Their steps must fail first, which they do only while no restoration runs.
+        if entry.end.is_none()
+            && !self.find_unrecoverable_objects(job, &lost_hashes).await.is_empty()
+        {
+            return false;
+        }
         tracing::info!(%job, lost_count = lost_hashes.len(), "restoring the job's inputs");
         let mut roots = self.run_in_place(graph.step_count(), || order_inputs(graph, indexes));
         roots.extend(lost_hashes);

@@ -22,15 +22,18 @@ impl Storage {
 
     /// The packs of a job's outputs lack a description that was lost before it ended.
     pub(crate) async fn may_have_packed_description(&self, entry: &JobEntry) -> bool {
-        let Some(coverage) = self.find_output_packs(entry) else {
-            return self.has_live_packs(entry);
+        let Some(coverage) = entry.coverage.as_ref().filter(|_| self.has_live_packs(entry)) else {
+            return false;
         };
         let hashes = Vec::from_iter(entry.spec.description.find_stored_hash());
-        !self
-            .archive
-            .find_covered_objects(coverage, &hashes)
-            .await
-            .is_ok_and(|found| found.is_empty())
+        let is_omitted = find_output_epoch(coverage).is_some()
+            && self
+                .archive
+                .find_covered_objects(coverage, &hashes)
+                .await
+                .is_ok_and(|o| o.is_empty());
+        !is_omitted
+            && Box::pin(self.archive.find_undecodable_objects(coverage, &hashes)).await.is_empty()
     }
 
     pub(crate) fn find_coverage(&self, job: JobId) -> Option<(TenantId, Coverage)> {

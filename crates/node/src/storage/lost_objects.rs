@@ -32,31 +32,47 @@ impl Storage {
         lost_hashes
     }
 
-    /// Those of `hashes` that are lost although `job` has tried to restore them. The packs of an
-    /// accepted job decode sooner or later, so it has none.
+    /// Those of `hashes` that are lost although `job` has tried to restore them.
     pub(crate) async fn find_unrecoverable_objects(
         &self,
         job: JobId,
         hashes: &[Hash],
     ) -> Set<Hash> {
-        match self.has_decodable_packs(job) {
-            true => Set::default(),
-            false => self.find_lost_objects(hashes).await,
+        Box::pin(self.omit_packed_objects(job, self.find_lost_objects(hashes))).await
+    }
+
+    /// Those of `lost_hashes` that the packs of the unfinished `job` cannot restore. While its coverage is
+    /// valid, they decode sooner or later. Only a restore of copies invalidates it.
+    async fn omit_packed_objects(
+        &self,
+        job: JobId,
+        lost_hashes: impl Future<Output = Set<Hash>>,
+    ) -> Set<Hash> {
+        match self.control.get_job(job) {
+            Err(_) => Set::default(),
+            Ok(Some(JobEntry {
+                end: None,
+                coverage: Some(packs @ Coverage::Packs { .. }),
+                ..
+            })) => {
+                if packs.is_valid_for(&self.control.get_voters()) {
+                    return Set::default();
+                }
+                let lost_hashes = Vec::from_iter(lost_hashes.await);
+                self.archive.find_undecodable_objects(&packs, &lost_hashes).await
+            }
+            Ok(_) => lost_hashes.await,
         }
     }
 
-    fn has_decodable_packs(&self, job: JobId) -> bool {
-        matches!(
-            self.control.get_job(job),
-            Err(_) | Ok(Some(JobEntry { end: None, coverage: Some(Coverage::Packs { .. }), .. }))
-        )
-    }
-
     pub(crate) async fn is_attachment_lost(&self, job: JobId, attachment: &Attachment) -> bool {
-        let Attachment::Stored(handle) = attachment else { return false };
-        !self.has_decodable_packs(job)
-            && (!self.find_lost_objects(&[handle.hash]).await.is_empty()
-                || self.has_vanished(handle.hash).await)
+        let Some(hash) = attachment.find_stored_hash() else { return false };
+        let lost_hashes = async {
+            let is_lost =
+                !self.find_lost_objects(&[hash]).await.is_empty() || self.has_vanished(hash).await;
+            Set::from_iter(is_lost.then_some(hash))
+        };
+        !Box::pin(self.omit_packed_objects(job, lost_hashes)).await.is_empty()
     }
 
     /// Whether no node has a record or a copy of a stored object. The loss registry misses the loss

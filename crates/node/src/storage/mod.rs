@@ -34,6 +34,8 @@ pub struct StorageParts {
     pub(crate) maintenance: Maintenance,
     pub(crate) recent_inputs: Mutex<RecentInputs>,
     shared_jobs: shared_jobs::SharedJobCache,
+    /// The log index of the last loss after which this node has restored all unrecorded objects.
+    restored_loss_index: tokio::sync::Mutex<u64>,
 }
 
 deref_to_services!(StorageParts);
@@ -45,6 +47,7 @@ impl Storage {
             maintenance: maintenance.clone(),
             recent_inputs: Mutex::default(),
             shared_jobs: Mutex::default(),
+            restored_loss_index: Default::default(),
         });
         storage.register(|storage, _, request| storage.store_delegated_attachment(request));
         services.tasks.spawn(storage.clone().restore_missing_objects());

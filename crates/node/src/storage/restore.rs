@@ -116,6 +116,43 @@ impl Storage {
             && !self.restore_from_packs(tenant, hashes).await.restored_hashes.is_empty()
     }
 
+    /// Restores every packed object whose record was lost. Nothing else names such an object, so a backup
+    /// would omit it, and it would vanish with its pack. It continues if the caller stops waiting.
+    pub async fn restore_unrecorded_objects(&self) -> Result<(), JobError> {
+        let storage = self.clone();
+        let restoring = async move {
+            let mut restored_index = storage.restored_loss_index.lock().await;
+            let create_error = |cause: &dyn std::fmt::Display| {
+                JobError::Unavailable(format!("cannot restore objects from packs: {cause}"))
+            };
+            let losses = storage.maintenance.find_losses().ok_or(ControlError::Unavailable)?;
+            if losses.list_lost_ranges().is_empty()
+                || losses.get_loss_log_index() <= *restored_index
+            {
+                return Ok(());
+            }
+            for tenant in storage.control.list_tenants() {
+                let sources = storage.list_pack_sources(tenant.id).await?;
+                let coverages = Vec::from_iter(sources.into_iter().map(|source| source.coverage));
+                let is_lost = |position| losses.is_lost(position);
+                let listing = storage.archive.list_covered_objects(&coverages, &is_lost).await;
+                let hashes = listing.map_err(|error| create_error(&error))?;
+                let results = storage.locate_in_parts(Some(tenant.id), &hashes).await;
+                let unrecorded = hashes.iter().zip(results).filter(|(_, result)| result.is_err());
+                let hashes = Vec::from_iter(unrecorded.map(|(hash, _)| *hash));
+                if !hashes.is_empty()
+                    && storage.restore_from_packs(tenant.id, hashes).await.has_failed
+                {
+                    return Err(create_error(&"too few nodes are reachable or have free space"));
+                }
+            }
+            *restored_index = losses.get_loss_log_index();
+            Ok(())
+        };
+        let result = self.tasks.spawn_with_result(restoring).await;
+        result.unwrap_or_else(|| Err(JobError::Unavailable("the node is stopping".into())))
+    }
+
     pub(crate) async fn restore_from_packs(
         &self,
         tenant: TenantId,

@@ -38,6 +38,7 @@ mod release;
 mod relocation;
 mod reruns;
 mod restoration;
+mod restored_histories;
 mod review_cost;
 mod rollbacks;
 mod sampled_checks;

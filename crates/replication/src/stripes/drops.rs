@@ -5,6 +5,7 @@
 //! one marked last: what was verified for it remains. That holds whichever layouts, views and policies
 //! the nodes aim for. `tests/drop_model/stripes.rs` checks it.
 
+use super::StripeStatus::{self, Deferred, Misplaced};
 use super::messages::ConfirmShard;
 use super::{StripeLocation, StripeSurvey};
 use crate::objects::ObjectRecord;
@@ -53,12 +54,12 @@ impl State {
     }
 
     /// Drops the local replica, and the local shards that are no part of the stripe at `location`, which
-    /// `record` names. Returns whether none is left.
+    /// `record` names. The error says why any is left.
     pub(super) async fn drop_parts_outside_stripe(
         self: &Arc<Self>,
         location: &StripeLocation,
         record: &ObjectRecord,
-    ) -> bool {
+    ) -> Result<(), StripeStatus> {
         let hash = location.stripe.handle.hash;
         let (mut shards, has_replica) =
             (self.store.find_shards(&hash), self.store.is_durable(&hash));
@@ -67,45 +68,56 @@ impl State {
                 || location.holders.get(usize::from(shard.index)) != Some(&self.local_index)
         });
         if shards.is_empty() && !has_replica {
-            return true;
+            return Ok(());
+        }
+        let data_count = location.stripe.code.data_count.into();
+        if self.may_backup_need_parts(&location.holders, data_count).await {
+            return Err(Deferred);
         }
         let (marks, _replica_mark) =
             (ShardMarks::new(self, &shards), self.mark_objects(vec![hash]));
         if !self.is_record_current(hash, Some(record)).await
             || !self.confirm_stripe(location, true).await
         {
-            return false;
+            return Err(Misplaced);
         }
         // The write also ensures that the record has all its copies.
         let mut record = record.clone();
         record.placement.clear_holders();
         if self.write_all_record_copies(hash, record).await.is_err() {
-            return false;
+            return Err(Misplaced);
         }
         let remove_replica = move |state: &Arc<Self>| state.store.remove_copies(&[hash]);
-        marks.remove_shards().await
+        let is_dropped = marks.remove_shards().await
             && (!has_replica
-                || log_storage_error(self.run_blocking(remove_replica).await).is_some())
+                || log_storage_error(self.run_blocking(remove_replica).await).is_some());
+        is_dropped.then_some(()).ok_or(Misplaced)
     }
 
     /// Drops the local shards once `holders` have verified a full set of replicas. `record` may name a
-    /// stripe only if this node drains. Returns whether none is left.
+    /// stripe only if this node drains. The error says why any is left.
     pub(super) async fn drop_replicated_shards(
         self: &Arc<Self>,
         hash: Hash,
         record: &ObjectRecord,
         holders: NodeList,
-    ) -> bool {
-        let marks = ShardMarks::new(self, &self.store.find_shards(&hash));
-        if marks.ids.is_empty() {
-            return true;
+    ) -> Result<(), StripeStatus> {
+        let shards = self.store.find_shards(&hash);
+        if shards.is_empty() {
+            return Ok(());
         }
+        if self.may_backup_need_parts(&holders, 1).await {
+            return Err(Deferred);
+        }
+        let marks = ShardMarks::new(self, &shards);
         if !self.is_record_current(hash, Some(record)).await {
-            return false;
+            return Err(Misplaced);
         }
         let position = record.get_replica_position();
         let holders = self.confirm_replicas(&[(record.get_handle(hash), position, holders)]).await;
-        self.are_replicas_sufficient(position, &holders[0]) && marks.remove_shards().await
+        let is_dropped =
+            self.are_replicas_sufficient(position, &holders[0]) && marks.remove_shards().await;
+        is_dropped.then_some(()).ok_or(Misplaced)
     }
 
     /// Moves the local shards to other nodes, so that this one can drain. It is for a blob of which no

@@ -4,6 +4,7 @@
 //! than the code has parity shards. Only a full stripe justifies an acknowledgement or a drop (I8). A
 //! cached plain copy never counts, and neither does a record, which only says where to ask.
 
+mod backups;
 mod coding;
 mod completion;
 mod drops;
@@ -53,6 +54,7 @@ pub struct StripeState {
     pub restarted_nodes: Mutex<BTreeMap<NodeIndex, bool>>,
     /// The last view in which the misplaced local shards were queued.
     pub scanned_view_version: AtomicU64,
+    restart_times: backups::RestartTimes,
     sending_permits: Arc<Semaphore>,
     reading_permits: Semaphore,
 }
@@ -65,6 +67,7 @@ impl Default for StripeState {
             new_hashes: Mutex::default(),
             restarted_nodes: Mutex::default(),
             scanned_view_version: AtomicU64::new(0),
+            restart_times: Default::default(),
             sending_permits: Arc::new(Semaphore::new(MAX_SENT_ROW_COUNT)),
             reading_permits: Semaphore::new(MAX_READ_ROW_COUNT),
         }
@@ -73,6 +76,7 @@ impl Default for StripeState {
 
 pub fn start_tasks(state: &Arc<State>) {
     server::register_handlers(state);
+    backups::register_handlers(state);
     state.tasks.spawn(triggers::watch_placement(state.clone()));
     state.tasks.spawn(triggers::check_new_shards(state.clone()));
     state.tasks.spawn(reconciliation::run_reconciliations(state.clone()));

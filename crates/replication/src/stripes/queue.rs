@@ -20,7 +20,7 @@ pub enum StripeStatus {
     Misplaced,
     /// The policy calls for the other layout.
     Unconverted,
-    /// Nothing can be improved until a node has space or returns.
+    /// Nothing can be improved until a node has space or returns, or a backup has ended.
     Deferred,
 }
 

@@ -226,13 +226,17 @@ impl Reconciler {
             // A shard that has just arrived here is about to be recorded.
             let is_new_holder = !location.holders.contains(&state.local_index)
                 && new_holders.is_some_and(|holders| holders.contains(&state.local_index));
-            if !is_new_holder && !state.drop_parts_outside_stripe(location, &record).await {
-                return Some(Misplaced);
+            let surplus_status = match is_new_holder {
+                true => None,
+                false => state.drop_parts_outside_stripe(location, &record).await.err(),
+            };
+            if surplus_status == Some(Misplaced) {
+                return surplus_status;
             }
             if new_holders.is_none() {
                 let is_substitute = location.holders.contains(&state.local_index)
                     && !state.is_shard_holder(&self.view, &stripe);
-                return is_substitute.then_some(Deferred);
+                return surplus_status.or(is_substitute.then_some(Deferred));
             }
         }
         if self.awaits_holders(&survey) {
@@ -249,8 +253,7 @@ impl Reconciler {
                 || lacks_nodes && self.blocks_drain(&survey));
         if lacks_nodes && has_replicas && self.is_draining(state.local_index) {
             let holders = survey.list_replica_holders();
-            let is_dropped = state.drop_replicated_shards(hash, &record, holders).await;
-            return (!is_dropped).then_some(Misplaced);
+            return state.drop_replicated_shards(hash, &record, holders).await.err();
         }
         let can_add_shards = lacks_nodes && !survey.assign_partial_shards().is_empty();
         let assignment = assignment.as_ref().filter(|_| can_build);
@@ -285,8 +288,7 @@ impl Reconciler {
             return self.reconcile_unreadable_blob(&survey, record).await;
         }
         if !is_striped && state.are_replicas_sufficient(record.get_replica_position(), &holders) {
-            let is_dropped = state.drop_replicated_shards(hash, &record, holders).await;
-            return (!is_dropped).then_some(Misplaced);
+            return state.drop_replicated_shards(hash, &record, holders).await.err();
         }
         record.clear_stripe();
         if self.claim_building(&survey) && self.build_replicas(&survey, record).await {

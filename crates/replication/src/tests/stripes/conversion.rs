@@ -107,3 +107,47 @@ async fn a_deleted_stripe_does_not_decide_the_layout_of_a_later_upload() {
     let locations = cluster.get_replication(HOME).locate_objects(Some(TENANT), &[hash]).await;
     assert_eq!(locations[0].as_ref().unwrap().holders.len(), 3);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_rolling_backup_has_the_blobs_that_are_converted_during_it() {
+    use Layout::{Replicas, Stripes};
+    for (first_layout, second_layout) in [(Replicas, Stripes), (Stripes, Replicas)] {
+        let (options, policy) = create_options();
+        let mut cluster = TestCluster::start_with_options(17, options);
+        policy.lock().uploads = first_layout;
+        let (blobs, mut snapshots) = (cluster.upload_scattered_blobs(30).await, Vec::new());
+        for node in 0..17 {
+            if node == 8 {
+                policy.lock().uploads = second_layout;
+                policy.lock().converts_existing = true;
+                sleep(3 * GRACE_PERIOD).await;
+            }
+            cluster.wait_until("all nodes are healthy", |c| c.count_unhealthy_nodes() == 0).await;
+            (0..17).for_each(|node| cluster.get_replication(node).record_stop_check());
+            sleep(Duration::from_secs(1)).await;
+            cluster.crash_node(node);
+            snapshots.push(cluster.get_node(node).disk.take_snapshot());
+            cluster.restart_node(node);
+        }
+        let has_one_layout = |cluster: &TestCluster| {
+            blobs.iter().all(|blob| match second_layout {
+                Stripes => cluster.is_stripe_placed(blob),
+                Replicas => cluster.is_replicated(blob),
+            })
+        };
+
+        (0..17).for_each(|node| cluster.crash_node(node));
+        for (node, snapshot) in (0..).zip(&snapshots) {
+            cluster.get_node(node).disk.roll_back(snapshot);
+            cluster.restart_node(node);
+        }
+        for (blob, _) in &blobs {
+            let mut shards = cluster.list_shards(&blob.handle().hash);
+            shards.dedup_by_key(|(index, _)| *index);
+            let replica_count = cluster.list_object_holders(&blob.handle().hash).len();
+            assert!(shards.len() >= 12 || replica_count > 0, "the backup lacks a blob");
+        }
+        cluster.wait_until("each blob has one layout", has_one_layout).await;
+        cluster.assert_fetchable_without_caches(&blobs).await;
+    }
+}
