@@ -308,6 +308,17 @@ impl Control {
         self.shared.state.borrow().is_current_machine(node, suspect_count)
     }
 
+    pub fn is_arbitration_open(&self, key: &Hash) -> bool {
+        self.shared.state.borrow().is_arbitration_open(key)
+    }
+
+    /// The keys of the faults whose faulty node is still sought, oldest first.
+    pub fn list_open_arbitrations(&self) -> Vec<Hash> {
+        let state = self.shared.state.borrow().clone();
+        let keys = state.faults.entries().iter().map(|fault| fault.key);
+        keys.filter(|key| state.is_arbitration_open(key)).collect()
+    }
+
     /// The jobs whose sampled checks have not ended.
     pub fn list_sampled_jobs(&self) -> Vec<JobId> {
         self.shared.state.borrow().sampled_jobs.iter().copied().collect()

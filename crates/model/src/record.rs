@@ -192,6 +192,16 @@ impl StepRecord {
         self.witnesses.iter().copied().find(|witness| witness.is_trusted(suspects))
     }
 
+    pub fn has_witness(&self, outcome: &Outcome) -> bool {
+        let checksum = outcome.compute_checksum();
+        self.witnesses.iter().any(|witness| witness.outcome_checksum == checksum)
+    }
+
+    /// Whether further witnesses may have been displaced.
+    pub fn has_full_witnesses(&self) -> bool {
+        self.witnesses.len() >= MAX_WITNESS_COUNT
+    }
+
     /// Whether further parents may be in the overflow records.
     pub fn has_full_parents(&self) -> bool {
         self.parents.len() >= FULL_PARENT_COUNT

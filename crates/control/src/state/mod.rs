@@ -113,6 +113,8 @@ pub struct State {
     pub quota_versions: Arc<BTreeMap<TenantId, u64>>,
     /// In a large cluster, each node's incarnation and stamp after its last restart.
     pub restart_stamps: Arc<BTreeMap<NodeIndex, (u32, crate::Stamp)>>,
+    /// The keys of the faults whose arbitration has ended. Any other fault with evidence has an open one.
+    pub arbitrated_faults: Arc<BTreeSet<Hash>>,
 }
 
 /// The entry could not be applied on this node. Applying it again to the earlier state is safe.

@@ -66,6 +66,8 @@ pub enum ReviewCommand {
         tenant: TenantId,
         keys: Vec<Hash>,
     },
+    /// States that the faults of these keys need no further search for a faulty node.
+    EndArbitrations(Vec<Hash>),
 }
 
 impl Faults {
@@ -76,6 +78,12 @@ impl Faults {
 }
 
 impl State {
+    /// The entry that gives a fault its evidence thereby opens its arbitration.
+    pub(crate) fn is_arbitration_open(&self, key: &Hash) -> bool {
+        self.faults.find(key).is_some_and(|fault| fault.key == *key && !fault.evidence.is_empty())
+            && !self.arbitrated_faults.contains(key)
+    }
+
     fn doubt_results(&mut self, node: NodeIndex) {
         let faults = Arc::make_mut(&mut self.faults);
         faults.suspects.push((node, NO_INCARNATION));
@@ -181,6 +189,9 @@ impl<R: Records> Transaction<'_, R> {
                 let faults = Arc::make_mut(&mut state.faults);
                 faults.swept = faults.swept.merge(version);
                 faults.reviewed = faults.reviewed.merge(version);
+            }
+            ReviewCommand::EndArbitrations(keys) => {
+                Arc::make_mut(&mut state.arbitrated_faults).extend(keys);
             }
             ReviewCommand::BeginSample(job) => {
                 Arc::make_mut(&mut state.sampled_jobs).insert(job);

@@ -46,7 +46,7 @@ const MAX_CHECKED_STEP_COUNT: usize = 2000;
 /// instead, and then shares its messages and syncs with the others.
 const MAX_PROVISIONAL_RUN_COUNT: usize = 4;
 const MAX_BATCHED_RUN_STEP_COUNT: usize = 64;
-/// A check of `verify` waits this long for another node than the step's executor.
+/// A check of `verify` or of an arbitration waits this long for another node than the step's executor.
 const BLOCKED_CHECK_TIMEOUT: Duration = Duration::from_secs(20);
 const STATE_LOG_INTERVAL: Duration = Duration::from_secs(60);
 
@@ -441,8 +441,9 @@ impl RunDriver {
             self.last_unblocked_tick = now;
             return;
         }
-        let is_overdue = self.progress.context().is_check
-            && self.progress.context().executes_twice
+        let context = self.progress.context();
+        let is_overdue = (context.is_check && context.executes_twice
+            || self.goal == RunGoal::Arbitrate)
             && now >= self.last_unblocked_tick + BLOCKED_CHECK_TIMEOUT;
         let view = self.coordinator.get_view();
         let candidates = view.members().iter().filter(|member| member.is_executor() && !is_overdue);

@@ -3,6 +3,7 @@
 mod arbitration;
 mod channels;
 mod costly_values;
+mod culprits;
 mod driver;
 mod group_writes;
 mod inputs;
@@ -60,6 +61,7 @@ pub(crate) struct CoordinatorParts {
     /// Each run that leaves this node no time for steps has a clone.
     dedication: Arc<()>,
     pub samples: RunningSamples,
+    pub arbitrations: arbitration::RunningArbitrations,
     nested_awaits: NestedAwaits,
     pub start_time: Instant,
     limits_table_load_count: AtomicU64,
@@ -85,6 +87,7 @@ impl Coordinator {
             owned_partitions: Default::default(),
             dedication: Arc::default(),
             samples: RunningSamples::default(),
+            arbitrations: Default::default(),
             nested_awaits: NestedAwaits::default(),
             start_time: Instant::now(),
             limits_table_load_count: AtomicU64::new(0),
@@ -100,6 +103,7 @@ impl Coordinator {
 
     fn register_handlers(&self) {
         self.register_sample_handler();
+        self.register_arbitration_handler();
         self.register_value_handler();
         self.register_channel_handlers();
         self.register(|_, _, Probe| async {});

@@ -108,20 +108,6 @@ impl Coordinator {
         });
     }
 
-    /// Notes the job in the control log, so that its faults are arbitrated even if this node stops.
-    pub(crate) async fn begin_resumable_checks(&self, context: &RunContext) {
-        let RunContext { job, is_resumed, is_arbitration, .. } = *context;
-        // These descend from a noted job, which they would have resumed without end.
-        if !is_resumed
-            && !is_arbitration
-            && !self.control.is_job_sampled(job)
-            && self.control.get_job(job).is_ok_and(|entry| entry.is_some())
-        {
-            self.samples.register_job(job).covers_note.store(true, Relaxed);
-            self.control.propose(Command::Review(ReviewCommand::BeginSample(job))).await.ok();
-        }
-    }
-
     /// Ends the job's note in the control log with the last of its checks on the responsible node.
     /// If the proposal fails, the sample counts as abandoned and is repeated.
     pub(crate) async fn release_sample(&self, job: JobId, registration: Arc<JobChecks>) {

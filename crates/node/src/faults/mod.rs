@@ -1,14 +1,16 @@
 //! Commits the conflicts that records reveal as determinism faults.
 
+mod arbitrations;
 mod invalidation;
 
+pub(crate) use arbitrations::FaultRecord;
 pub(crate) use invalidation::Descendants;
 
 use crate::component::{Component, deref_to_services};
 use crate::services::Services;
 use futures::future::{BoxFuture, join_all};
 use hashfold_control::{Command, ControlError, Fault, NO_NODE, ReviewCommand};
-use hashfold_model::{DiskId, Hash, Map, NodeIndex, Set, StepRecord, Witness};
+use hashfold_model::{DiskId, Hash, Map, Set, StepRecord};
 use hashfold_replication::FaultReporter;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::sync::{mpsc, oneshot};
@@ -168,20 +170,10 @@ impl FaultLog {
     /// It may never end, so no third execution can decide between them.
     pub(crate) async fn commit_overrun(&self, key: Hash, record: StepRecord) {
         tracing::error!(%key, evidence = ?record.evidence, "an execution outlasts the recorded one");
-        let nodes = record.evidence.iter().map(|evidence| evidence.node);
-        let compilers = record.witnesses.iter().filter_map(Witness::find_remote_compiler);
-        let nodes = nodes.chain(compilers).collect();
-        let suspect_count = record.witnesses.first().map_or(0, |witness| witness.suspect_count);
-        self.commit_records([(key, record)].into()).await;
-        self.doubt_results(nodes, suspect_count).await;
-    }
-
-    /// Has the results of `nodes` reviewed, unless that began after `suspect_count` suspects.
-    pub(crate) async fn doubt_results(&self, nodes: Vec<NodeIndex>, suspect_count: u32) {
-        tracing::error!(?nodes, "one of the nodes caused a fault; their results are doubted");
-        let create_command =
-            |node| Command::Review(ReviewCommand::DoubtResults { node, suspect_count });
-        self.commit_batch(nodes.into_iter().map(create_command).collect()).await;
+        self.commit_records([(key, record.clone())].into()).await;
+        let evidence = record.evidence.to_vec();
+        self.doubt_executors(&[FaultRecord { key, evidence, record, may_lack_witness: false }])
+            .await;
     }
 
     async fn commit_batch(&self, commands: Vec<Command>) {

@@ -11,13 +11,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use tokio::time::Instant;
 
 impl Reviewer {
-    /// Takes over the samples and arbitrations that a node had before it stopped.
+    /// Takes over the samples that a node had before it stopped.
     pub(crate) async fn resume_abandoned_samples(self) {
         // A coordinator starts its sample just after it applies `Finish`, so a job must be idle twice.
         let mut previous_idle_jobs = Set::default();
         loop {
             tokio::time::sleep(ABANDONMENT_CHECK_INTERVAL).await;
             self.coordinator.prune_nested_awaits();
+            self.coordinator.arbitrations.prune_entries();
             let running_jobs = self.coordinator.samples.list_jobs();
             let mut idle_jobs = self.control.list_sampled_jobs();
             idle_jobs.retain(|job| {
@@ -50,7 +51,7 @@ impl Reviewer {
             (list_outputs(&graph), RunContext { is_check: true, is_resumed: true, ..context });
         let mut progress = self.coordinator.create_progress(graph, hashes, outputs, context);
         self.coordinator.load_records(&mut progress, |_| true).await;
-        // The abandoned sample may have found faults that nobody has arbitrated.
+        // The abandoned sample may have found faults that it has not announced.
         self.fault_log.apply_faults(&self.get_faults(), &mut progress);
         self.coordinator.announce_faults(&mut progress).await;
         let steps = progress.sample_executed_steps();

@@ -17,7 +17,7 @@ use tokio::time::Instant;
 /// Another job may have confirmed the same steps from other copies of their inputs.
 const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 
-fn mark_demands(progress: &Progress) -> Vec<bool> {
+pub(super) fn mark_demands(progress: &Progress) -> Vec<bool> {
     let mut is_demanded = vec![false; progress.graph().step_count()];
     progress.demanded_steps().iter().for_each(|step| is_demanded[*step as usize] = true);
     is_demanded

@@ -8,6 +8,7 @@ mod abandoned_samples;
 mod disclosure;
 mod execution;
 mod invalidation;
+mod open_arbitrations;
 mod requests;
 
 use crate::component::{Component, deref_to_services};
@@ -89,6 +90,7 @@ impl Reviewer {
             reviews: Reviews::new(),
         });
         services.tasks.spawn(reviewer.clone().resume_abandoned_samples());
+        services.tasks.spawn(reviewer.clone().monitor_arbitrations());
         services.tasks.spawn(reviewer.clone().sweep_jobs());
         reviewer.register(|reviewer, _, request| reviewer.serve_review(request));
         reviewer

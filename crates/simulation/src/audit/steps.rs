@@ -56,16 +56,29 @@ impl Audit {
         }
     }
 
-    /// Every sampled check must end, and so must the review that follows a fault or a suspicion.
+    /// Every sampled check and arbitration must end, and so must the review that follows a fault or a
+    /// suspicion. After any fault, the corrupting node is then suspect or doubted.
     pub(super) async fn check_reviews(&mut self) -> AuditResult {
         let review = self.client.call(|node| async move {
-            let needs_review = node.control().subscribe_faults().borrow().needs_review();
-            let sampled_jobs = node.control().list_sampled_jobs();
-            (!needs_review && sampled_jobs.is_empty())
-                .then_some(())
-                .ok_or(format!("needs_review is {needs_review}, and {sampled_jobs:?} are sampled"))
+            let open_keys = node.control().list_open_arbitrations();
+            let faults = node.control().subscribe_faults().borrow().clone();
+            let (needs_review, jobs) = (faults.needs_review(), node.control().list_sampled_jobs());
+            (!needs_review && jobs.is_empty() && open_keys.is_empty()).then_some(faults).ok_or(
+                format!(
+                    "needs_review is {needs_review}, {jobs:?} are sampled, {open_keys:?} are open"
+                ),
+            )
         });
-        review.await.map_err(|error| (Promise::Doubt, format!("checks never end: {error}")))
+        let faults =
+            review.await.map_err(|error| (Promise::Doubt, format!("checks never end: {error}")))?;
+        let corrupting_node = self.cluster.settings.corruption.map(|(index, _)| index);
+        match faults.entries().first() {
+            Some(fault) if faults.suspects().iter().all(|(n, _)| Some(*n) != corrupting_node) => {
+                let description = format!("{corrupting_node:?} is not doubted after {fault:?}");
+                Err((Promise::Doubt, description))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// After the review, no retained result is unconfirmed. Once the corrupting node is suspect, each

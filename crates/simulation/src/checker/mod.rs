@@ -33,7 +33,8 @@ pub enum Promise {
     Isolation,
     /// A returned step can be executed again.
     Reproducibility,
-    /// No result is `ok` that depends on a faulted step or a suspect node.
+    /// No result is `ok` that depends on a faulted step or a suspect node. After any fault, the
+    /// corrupting node becomes suspect or is doubted.
     Doubt,
     /// A tenant pays for each of its distinct steps exactly once.
     Billing,
