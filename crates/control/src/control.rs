@@ -19,7 +19,7 @@ use crate::{
     NodeDescriptor, Principal, Rejection, Tenant, Token, hash_token, moves, restore, snapshot,
 };
 use futures::{StreamExt, TryStreamExt, stream};
-use hashfold_model::{ClusterView, DiskId, JobId, NodeIndex, TenantId, wire};
+use hashfold_model::{ClusterView, DiskId, Hash, JobId, NodeIndex, TenantId, wire};
 use hashfold_store::Disk;
 use hashfold_transport::{Tasks, Transport, watch};
 use std::ops::Range;

@@ -277,8 +277,7 @@ define_rpc!(LoadModules, 423, ());
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct GetThunkSampleStatus {
     pub job: JobId,
-    pub resampling: Option<RunId>,
-    /// The time since the job or the resampling began.
+    /// The time since the job began.
     pub sample_age: Duration,
 }
 define_rpc!(GetThunkSampleStatus, 447, ThunkSampleStatus);
@@ -286,20 +285,29 @@ define_rpc!(GetThunkSampleStatus, 447, ThunkSampleStatus);
 #[derive(Serialize, Deserialize)]
 pub enum ThunkSampleStatus {
     Running,
-    /// With the nodes on which those thunks awaited others.
-    Finished {
-        awaiting_nodes: BTreeSet<NodeIndex>,
-    },
+    Finished(ThunkSampleSummary),
     /// The receiver's process is younger than `sample_age`.
     Lost,
 }
 
-/// To the node that started `resampling`. The reply tells for each thunk whether this is its first claim.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct ThunkSampleSummary {
+    /// The nodes on which those thunks awaited others.
+    pub awaiting_nodes: BTreeSet<NodeIndex>,
+    /// The computation prefixes of the described steps beneath which a check has lost its input.
+    pub unchecked_steps: BTreeSet<u64>,
+}
+
+/// To the node that started `resampling`. The reply tells for each thunk whether the reduction with
+/// `parent_key` must check it: no other has claimed it, and it is not checked yet.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ClaimResampledThunks {
     pub job: JobId,
     pub resampling: RunId,
+    pub parent_key: Hash,
     pub thunks: Vec<Hash>,
+    /// The claimant has checked them.
+    pub are_checked: bool,
 }
 define_rpc!(ClaimResampledThunks, 448, Vec<bool>);
 

@@ -57,6 +57,20 @@ pub enum AbortReason {
     OversizedEncoding { size_bytes: u64, limit_bytes: u64 },
 }
 
+impl AbortReason {
+    /// Whether the step may succeed once other nodes are up, or have free memory or disk space.
+    pub fn is_shortage(&self) -> bool {
+        matches!(
+            self,
+            Self::StepMemory { .. }
+                | Self::CheckMemory { .. }
+                | Self::ThunkMemory { .. }
+                | Self::AwaitMemory { .. }
+                | Self::DiskSpace
+        )
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StepAbort {
     pub reason: AbortReason,

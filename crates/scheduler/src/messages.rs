@@ -44,6 +44,8 @@ pub struct Payer {
     pub step_id: RunStepId,
     /// The owner of the step's run when the step awaited the thunks.
     pub owner: NodeIndex,
+    /// Names the step in every run of the job.
+    pub computation_prefix: u64,
 }
 
 /// An evaluation of awaited thunks for which other awaits of its job may wait.

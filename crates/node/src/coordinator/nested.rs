@@ -13,8 +13,8 @@ use hashfold_model::{
 };
 use hashfold_replication::TransferMeter;
 use hashfold_scheduler::{
-    AbortReason, Charge, Payer, Progress, ROOT_PARTITION, RegisteredAwait, RetryReason, RunContext,
-    Spending, StepError, StepResolution,
+    AbortReason, Charge, CheckPurpose, Payer, Progress, ROOT_PARTITION, RegisteredAwait,
+    RetryReason, RunContext, Spending, StepError, StepResolution,
 };
 use parking_lot::Mutex;
 use std::sync::Arc;
@@ -63,6 +63,8 @@ pub(crate) struct NestedRequest {
     pub meter: TransferMeter,
     /// Where the first thunk should start.
     pub preferred_worker: Option<NodeIndex>,
+    /// Set if the waiting step is a check of a resampling, which waits for its thunks' checks too.
+    pub resampling_purpose: Option<CheckPurpose>,
 }
 
 pub(crate) struct Evaluated {
@@ -300,6 +302,9 @@ impl Coordinator {
             self.fault_log.fault_callers(chain.into_iter()).await;
         }
         let mut result = collect_outcomes(&mut driver.progress);
+        if let Some(purpose) = request.resampling_purpose.filter(|_| result.is_ok()) {
+            Box::pin(self.resample_thunks(&driver.progress, request.parent_key, purpose)).await?;
+        }
         if is_complete && let Ok(Evaluated { checked_outcomes, .. }) = &mut result {
             checked_outcomes.extend(driver.progress.iterate_checked_outcomes());
             request.cache.checked_outcomes.lock().extend(checked_outcomes.iter().copied());

@@ -3,12 +3,14 @@
 //! A job with a sample notes that in the control log with its `Finish`. If its coordinator then
 //! stops, the sample is drawn again from the job's records.
 
-use super::thunk_samples::StepGroups;
 use super::{Coordinator, RunDriver, RunGoal};
+use crate::types::Stop;
 use futures::{FutureExt, future::join_all};
 use hashfold_control::{Command, ReviewCommand};
-use hashfold_model::{JobId, Map, Set};
-use hashfold_scheduler::{CheckPurpose, Progress, RunContext};
+use hashfold_model::{JobId, Map, Set, StepIndex, TenantId};
+use hashfold_scheduler::{
+    AbortReason, CheckPurpose, Progress, RunContext, StepError, StepResolution,
+};
 use parking_lot::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
@@ -17,6 +19,9 @@ use tokio::time::Instant;
 
 /// Sampled checks that find no idle slot within this time are then queued like any other step.
 const SAMPLE_TIMEOUT: Duration = Duration::from_secs(600);
+/// A check that lacks memory or disk space is repeated this often, and then for as long as a worker is down.
+const MAX_SHORTAGE_RETRY_COUNT: u32 = 3;
+const SHORTAGE_RETRY_DELAY: Duration = Duration::from_secs(30);
 pub(crate) const ABANDONMENT_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 /// The jobs whose steps or thunks this node is checking. Each sample holds a reference to its entry.
@@ -73,14 +78,19 @@ impl Coordinator {
     /// Checks a sample of an ended run in the background, and keeps values for later checks.
     pub(crate) fn start_sample(&self, progress: &Progress, run_start_time: Instant) {
         self.keep_costly_values(progress);
+        // It has checked its thunks before it ended.
+        if progress.context().resampling.is_some() {
+            return;
+        }
         let (mut steps, context) = (progress.sample_executed_steps(), progress.context());
         let is_noted_job =
             || context.depth == 0 && !context.is_check && self.control.is_job_sampled(context.job);
         let monitoring = match context.is_described() {
-            true => {
-                self.monitor_thunk_samples(progress, run_start_time, None).map(FutureExt::boxed)
+            true => self.monitor_thunk_samples(progress, run_start_time, None),
+            false => {
+                self.nested_awaits.add_awaiting_nodes(progress);
+                None
             }
-            false => self.follow_awaiting_thunks(progress).map(FutureExt::boxed),
         };
         if steps.is_empty() && monitoring.is_none() && !is_noted_job() {
             return;
@@ -88,21 +98,22 @@ impl Coordinator {
         let (coordinator, job) = (self.clone(), context.job);
         let registration = self.samples.register_job(job);
         registration.covers_note.fetch_or(context.depth == 0 && !context.is_check, Relaxed);
-        // A resumed sample replaces checks that may have stopped. A resampling repeats each once, and
-        // checks its awaiting thunks itself.
-        let salt = context.resampling.map(|id| id.serial);
-        let groups = salt.map(|_| progress.group_awaiting_steps()).unwrap_or_default();
-        let awaiting_steps = Set::from_iter(groups.into_values().flatten());
+        // A resumed sample replaces checks that may have stopped.
         steps.retain(|step| {
-            let prefix = progress.get_key_prefix(*step) ^ salt.unwrap_or(0);
-            let is_new = registration.key_prefixes.lock().insert(prefix);
-            (is_new || context.is_resumed && salt.is_none()) && !awaiting_steps.contains(step)
+            registration.key_prefixes.lock().insert(progress.get_key_prefix(*step))
+                || context.is_resumed
         });
         let step_count = progress.graph().step_count();
         let checks = self.run_in_place(step_count, || progress.fork_for_checks(steps));
         let token = (context.depth > 0).then(|| registration.thunk_sample_token.clone());
+        let payer = context.payer;
         self.tasks.spawn(async move {
-            tokio::join!(biased; coordinator.check_outputs(checks), join_all(monitoring));
+            let checking = coordinator.check_outputs(checks, CheckPurpose::Sampled);
+            if let (Err(_), _) = tokio::join!(biased; checking, join_all(monitoring))
+                && let Some(payer) = payer
+            {
+                coordinator.nested_awaits.add_unchecked_step(job, payer.computation_prefix);
+            }
             drop(token);
             coordinator.release_sample(job, registration).await;
         });
@@ -131,27 +142,58 @@ impl Coordinator {
     /// The inputs of a released job may have been deleted, and then never return.
     pub(crate) fn lacks_input_for_good(&self, progress: &Progress) -> bool {
         let RunContext { tenant, job, .. } = *progress.context();
-        let is_released = || self.control.is_job_released(tenant, job).is_ok_and(|is_set| is_set);
-        progress.has_lost_run_time_input() || progress.is_waiting_for_objects() && is_released()
+        progress.has_lost_run_time_input()
+            || progress.is_waiting_for_objects() && self.is_job_released(tenant, job)
     }
 
-    /// Returns the outputs by the node that checked them.
-    pub(crate) async fn check_outputs(&self, progress: Progress) -> StepGroups {
-        let mut groups = StepGroups::new();
-        if let Some(remainder) = self.run_checks(progress, CheckPurpose::Sampled, &mut groups).await
-        {
-            self.run_checks(remainder, CheckPurpose::Requested, &mut groups).await;
-        }
-        groups
+    fn is_job_released(&self, tenant: TenantId, job: JobId) -> bool {
+        self.control.is_job_released(tenant, job).is_ok_and(|is_set| is_set)
     }
 
-    /// Checks the outputs of `progress`. Returns the sampled checks that have timed out, if any.
-    async fn run_checks(
+    /// Checks each output of `progress`, and repeats the checks that cannot run for now. It fails if
+    /// it is a nested run, and lacks an input.
+    pub(crate) async fn check_outputs(
         &self,
-        progress: Progress,
-        purpose: CheckPurpose,
-        checked_steps: &mut StepGroups,
-    ) -> Option<Progress> {
+        mut progress: Progress,
+        mut purpose: CheckPurpose,
+    ) -> Result<(), Stop> {
+        let mut retry_count = 0;
+        loop {
+            let (driver, is_overdue) = self.run_checks(progress, purpose).await;
+            let ended = &driver.progress;
+            let RunContext { tenant, job, resampling, .. } = *ended.context();
+            if let Some(object) = ended.find_irreplaceable_object().or(ended.find_missing_input())
+                && ended.has_lost_run_time_input()
+            {
+                return Err(Stop::Missing(object));
+            }
+            let is_retried = (retry_count < MAX_SHORTAGE_RETRY_COUNT
+                || !self.list_stopped_executors().is_empty())
+                && !self.is_job_released(tenant, job);
+            let mut steps = if is_overdue { ended.list_pending_checks() } else { Vec::new() };
+            for (step, reason) in list_aborted_checks(ended) {
+                match reason.is_shortage() && is_retried {
+                    true => steps.push(step),
+                    false => tracing::warn!(%job, step, %reason, "cannot check a sampled step"),
+                }
+            }
+            if steps.is_empty() {
+                return Ok(());
+            }
+            let fork = || ended.fork_for_resampling(steps, resampling);
+            progress = self.run_in_place(ended.graph().step_count(), fork);
+            drop(driver);
+            if is_overdue {
+                purpose = CheckPurpose::Requested;
+            } else {
+                tokio::time::sleep(SHORTAGE_RETRY_DELAY).await;
+                retry_count += 1;
+            }
+        }
+    }
+
+    /// Returns the ended run, and whether its sampled checks have timed out.
+    async fn run_checks(&self, progress: Progress, purpose: CheckPurpose) -> (RunDriver, bool) {
         let mut driver = RunDriver::new(self, progress, RunGoal::Evaluate);
         for step in driver.progress.outputs().to_vec() {
             driver.progress.request_check(step, purpose, &[]);
@@ -164,13 +206,18 @@ impl Coordinator {
         driver.flush_records().await;
         driver.apply_faults();
         self.announce_faults(&mut driver.progress).await;
-        for step in driver.progress.outputs() {
-            if let Some((witness, _)) = driver.progress.find_check_outcome(*step) {
-                checked_steps.entry(witness.executor).or_default().push(*step);
-            }
-        }
-        let (progress, steps) = (&driver.progress, driver.progress.list_pending_checks());
-        let fork = || progress.fork_for_checks(steps);
-        is_overdue.then(|| self.run_in_place(progress.graph().step_count(), fork))
+        (driver, is_overdue)
     }
+}
+
+fn list_aborted_checks(progress: &Progress) -> Vec<(StepIndex, AbortReason)> {
+    let find_reason = |step: &StepIndex| match progress.get_resolution(*step) {
+        StepResolution::Error { error: StepError::Aborted(abort), .. } => {
+            Some((*step, abort.reason))
+        }
+        _ => None,
+    };
+    let unchecked =
+        progress.outputs().iter().filter(|s| progress.find_check_outcome(**s).is_none());
+    unchecked.filter_map(find_reason).collect()
 }

@@ -58,7 +58,7 @@ impl FaultLog {
         let current_count = self.get_faults().get_invalidation_version().suspect_count;
         // A doubt is needed unless one followed the node's latest execution among these.
         let mut suspect_counts = BTreeMap::<NodeIndex, u32>::new();
-        let mut add_node = |node, count| {
+        let mut add_node = |node, count: u32| {
             suspect_counts
                 .entry(node)
                 .and_modify(|known| *known = count.max(*known))

@@ -6,7 +6,7 @@ use crate::storage::Description;
 use crate::types::{JobError, JobOptions, list_outputs};
 use futures::future::join_all;
 use hashfold_model::{JobId, Set};
-use hashfold_scheduler::RunContext;
+use hashfold_scheduler::{CheckPurpose, RunContext};
 use std::sync::atomic::Ordering::Relaxed;
 use tokio::time::Instant;
 
@@ -63,7 +63,9 @@ impl Reviewer {
         let checks =
             self.run_in_place(progress.graph().step_count(), || progress.fork_for_checks(steps));
         drop(progress);
-        tokio::join!(biased; self.coordinator.check_outputs(checks), join_all(monitoring));
+        let checking = self.coordinator.check_outputs(checks, CheckPurpose::Sampled);
+        // Only a nested run can lack an input that another could replace.
+        tokio::join!(biased; checking, join_all(monitoring)).0.ok();
         Ok(())
     }
 }

@@ -14,7 +14,7 @@ use hashfold_model::{
     Selector, Thunk, Value,
 };
 use hashfold_replication::Effort;
-use hashfold_scheduler::{AbortReason, ExecutionMode, RetryReason, RunContext};
+use hashfold_scheduler::{AbortReason, CheckPurpose, ExecutionMode, RetryReason, RunContext};
 use smallvec::SmallVec;
 use std::sync::{Arc, atomic::Ordering};
 
@@ -105,6 +105,12 @@ impl Worker {
         thunk_holders.insert(0, self.index);
         let handles = (continuation.locations.values().map(|location| location.handle))
             .chain(task.values.iter().filter_map(Value::get_handle));
+        let computation = task.computation.unwrap_or_else(|| continuation.get_first_key());
+        let resampling_purpose = run.context.resampling.and(match task.mode {
+            ExecutionMode::Check { is_background: true, .. } => Some(CheckPurpose::Sampled),
+            ExecutionMode::Check { .. } => Some(CheckPurpose::Requested),
+            ExecutionMode::First | ExecutionMode::Recompute => None,
+        });
         let request = NestedRequest {
             context: RunContext {
                 depth: run.context.depth + 1,
@@ -118,7 +124,10 @@ impl Worker {
                     true => self.create_serial(),
                     false => run.context.marker_seed,
                 },
-                payer: run.context.payer.or_else(|| Some(run.create_payer(task.step_id))),
+                payer: run
+                    .context
+                    .payer
+                    .or_else(|| Some(run.create_payer(task.step_id, computation))),
                 registered_awaits: run.context.registered_awaits.clone(),
                 relocated_bytes: destination.map_or(0, |destination| destination.held_bytes),
                 timeout_count: count_timeouts(task),
@@ -130,6 +139,7 @@ impl Worker {
             limits: continuation.get_thunk_limits(task),
             meter: run.meter.clone(),
             preferred_worker: destination.map(|destination| destination.node),
+            resampling_purpose,
             thunks,
             are_arguments,
         };
@@ -360,7 +370,10 @@ impl Worker {
             Some(Selector::Range { length, .. }) => length,
             _ => remote.iter().fold(0u64, |total, handle| total.saturating_add(handle.size)),
         };
-        if remote_bytes > MAX_PULLED_BYTES && task.run.context.depth < MAX_PLACEMENT_DEPTH
+        // A nested run answers from the memo table, and repeats that only if it executes twice.
+        let is_movable = task.run.context.depth < MAX_PLACEMENT_DEPTH
+            && (!matches!(task.mode, ExecutionMode::Check { .. }) || requires_other_executor(task));
+        if remote_bytes > MAX_PULLED_BYTES && is_movable
             || self.would_check_own_reduction(task, continuation.key).await
         {
             return self.delegate_reduction(task, continuation, None).await;

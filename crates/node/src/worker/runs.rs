@@ -6,7 +6,7 @@ use super::{State, Worker};
 use crate::coordinator::ThunkCache;
 use crate::rpc::{Assign, CALL_TIMEOUT, FindEndedRuns};
 use crate::services::{AssignedMemory, QUEUED_APPLICATION_BYTES};
-use hashfold_model::{DiagnosticBudget, DiskId, JobId, Set};
+use hashfold_model::{DiagnosticBudget, DiskId, Hash, JobId, Set};
 use hashfold_replication::TransferMeter;
 use hashfold_scheduler::{
     Epoch, LazyLimits, Payer, Refusal, RunContext, RunId, RunOwner, RunStepId, WorkerStatus,
@@ -72,8 +72,12 @@ impl WorkerRun {
         })
     }
 
-    pub(super) fn create_payer(&self, step_id: RunStepId) -> Payer {
-        Payer { step_id, owner: self.get_owner().node }
+    pub(super) fn create_payer(&self, step_id: RunStepId, computation: Hash) -> Payer {
+        Payer {
+            step_id,
+            owner: self.get_owner().node,
+            computation_prefix: computation.get_prefix(),
+        }
     }
 
     /// Returns false if the run ends unconfirmed, and its job may never have started.

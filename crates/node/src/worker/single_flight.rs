@@ -99,6 +99,10 @@ impl Worker {
         &self,
         mut request: NestedRequest,
     ) -> Result<Evaluated, Stop> {
+        // No other evaluation may wait for one whose checks wait for idle slots.
+        if request.resampling_purpose.is_some() {
+            return Box::pin(self.coordinator.evaluate_thunks(request)).await;
+        }
         let (key, depth) = (compute_await_key(&request), request.context.depth);
         let parent_key = request.context.registered_awaits.last().map(|parent| parent.key);
         let local_registration = self.evaluations.register_or_wait((key, parent_key, depth)).await;

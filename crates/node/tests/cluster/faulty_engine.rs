@@ -18,6 +18,8 @@ pub struct FaultyEngine {
     /// Selects the executions whose blob is replaced by a number that no test expects, or whose tail
     /// call is replaced by another lazy argument.
     is_corrupted: Mutex<fn(&Request<'_>) -> bool>,
+    /// That number.
+    pub wrong_bytes: Mutex<&'static str>,
     /// Selects the executions that are aborted, and then retried.
     is_refused: Mutex<fn(&Request<'_>) -> bool>,
     /// The `args` of every check, joined by spaces.
@@ -44,6 +46,7 @@ pub async fn start_faulty_nodes(
         Arc::new(FaultyEngine {
             node,
             is_corrupted: Mutex::new(|_| false),
+            wrong_bytes: Mutex::new("999999999"),
             is_refused: Mutex::new(|_| false),
             checked_commands: Mutex::default(),
             completed_commands: Mutex::default(),
@@ -93,7 +96,7 @@ impl Engine for FaultyEngine {
             && value.kind == Kind::Blob
             && self.is_corrupted.lock().unwrap()(request)
         {
-            let object = Object::from_blob("999999999");
+            let object = Object::from_blob(*self.wrong_bytes.lock().unwrap());
             *value = object.handle();
             host.store_object(object).unwrap();
         }

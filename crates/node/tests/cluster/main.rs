@@ -25,6 +25,7 @@ mod limit_scope;
 mod limits;
 mod maintenance;
 mod next_night;
+mod open_arbitrations;
 mod overload;
 mod partial_partitions;
 mod partitioned_jobs;

@@ -1,17 +1,17 @@
 //! A share of a job's executions is repeated after it has finished.
 
 use crate::deletion::delete_object;
-use crate::faulty_engine::{set_corruption, set_refusal, start_faulty_cluster};
+use crate::faulty_engine::{FaultyEngine, set_corruption, set_refusal, start_faulty_cluster};
 use crate::harness::{Cluster, TENANT, create_step, parse_graph};
 use crate::invalidation::{wait_for_faults, wait_until};
 use crate::recording_engine::RecordingEngine;
 use crate::recursion::{create_fibonacci_step, upload_fibonacci};
 use hashfold_control::{Command, ReviewCommand};
-use hashfold_model::{CodeVariant, Kind};
+use hashfold_model::{CodeVariant, JobId, Kind};
 use hashfold_node::{DeletionStatus, JobOptions, JobState};
-use serde_json::json;
+use serde_json::{Value, json};
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 use std::time::Duration;
 
 #[tokio::test(start_paused = true)]
@@ -205,4 +205,124 @@ async fn a_recursion_is_still_sampled_after_a_second_node_stops_during_its_resam
         let commands = engines.iter().flat_map(|e| e.checked_commands.lock().unwrap().clone());
         assert_eq!(BTreeSet::from_iter(commands).len(), 13, "nodes {first_node} and {second_node}");
     }
+}
+
+/// The distinct commands with `prefix` that were checked.
+fn list_checked_commands(engines: &[Arc<FaultyEngine>], prefix: &str) -> BTreeSet<String> {
+    let commands = engines.iter().flat_map(|e| e.checked_commands.lock().unwrap().clone());
+    commands.filter(|command| command.starts_with(prefix)).collect()
+}
+
+async fn wait_for_sample(cluster: &Cluster, job: JobId) {
+    wait_until(|| cluster.nodes.values().all(|node| !node.control().is_job_sampled(job))).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn thunks_are_still_sampled_after_any_number_of_restarts() {
+    let (mut cluster, engines) = start_faulty_cluster(|options| options.check_rate = 1.0).await;
+    // Each resampling descends to the innermost thunk, and waits there.
+    set_refusal(&engines, |request| {
+        request.code != CodeVariant::Shared && request.application.args[0] == "sum"
+    });
+    let lines = create_await_chains(&mut cluster, 2).await;
+    let status = cluster.run_checked(&lines).await.status;
+    for _ in 0..5 {
+        for node in (0..5).filter(|node| *node != status.coordinator) {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            cluster.crash_node(node);
+            cluster.start_node(node).await;
+            cluster.wait_until_ready().await;
+        }
+    }
+    set_refusal(&engines, |_| false);
+    wait_for_sample(&cluster, status.job).await;
+    assert_eq!(list_checked_commands(&engines, "sum").len(), CHAIN_COUNT);
+}
+
+const CHAIN_COUNT: usize = 20;
+
+fn create_literal(index: usize) -> String {
+    (1_000_000 + index).to_string()
+}
+
+/// Chains of `depth` awaits. The innermost thunk of each reads a literal, which only caches hold.
+async fn create_await_chains(cluster: &mut Cluster, depth: usize) -> Vec<Value> {
+    let mut lines =
+        vec![cluster.upload_module("toolbox").await, cluster.upload_module("recursion").await];
+    for index in 0..CHAIN_COUNT {
+        let input = format!("input-{index}");
+        lines.push(json!({"name": input, "text": create_literal(index)}));
+        lines.push(create_step(
+            &format!("{index}-0"),
+            "toolbox",
+            &format!("sum {index}"),
+            &[&input],
+        ));
+        lines.extend((1..=depth).map(|level| {
+            json!({"name": format!("{index}-{level}"), "procedure": "recursion", "args": ["try"],
+                "thunks": {"0": format!("{index}-{}", level - 1)}})
+        }));
+    }
+    lines
+}
+
+#[tokio::test(start_paused = true)]
+async fn thunks_are_still_sampled_after_their_inputs_are_evicted() {
+    for depth in [1, 3] {
+        let (mut cluster, engines) = start_faulty_cluster(|options| options.check_rate = 1.0).await;
+        set_refusal(&engines, |request| request.code != CodeVariant::Shared);
+        let lines = create_await_chains(&mut cluster, depth).await;
+        let job = cluster.run_checked(&lines).await.status.job;
+        let hash_literal = |index| Kind::Blob.hash_bytes(create_literal(index).as_bytes());
+        let hashes = Vec::from_iter((0..CHAIN_COUNT).map(hash_literal));
+        for _ in 0..10 {
+            cluster.nodes.values().for_each(|node| node.store().remove_objects(&hashes).unwrap());
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+        set_refusal(&engines, |_| false);
+        wait_for_sample(&cluster, job).await;
+        assert_eq!(list_checked_commands(&engines, "sum").len(), CHAIN_COUNT, "depth = {depth}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn tail_call_with_a_large_remote_input_is_sampled() {
+    let (mut cluster, engines) = start_faulty_cluster(|options| options.check_rate = 1.0).await;
+    // Nodes 2 and 3 execute only checks, and have no replica of the input.
+    set_refusal(&engines[..4], |_| true);
+    set_refusal(&engines[2..4], |request| request.code == CodeVariant::Shared);
+    let lines = [
+        cluster.upload_module("toolbox").await,
+        cluster.upload_module("branch").await,
+        cluster.upload_blob("input", vec![1; 2 << 20], 4).await,
+        json!({"name": "yes", "text": "1"}),
+        create_step("callee", "toolbox", "checksum", &["input"]),
+        json!({"name": "caller", "procedure": "branch", "args": ["call"],
+            "inputs": {"condition": "yes"}, "thunks": {"then": "callee"}}),
+    ];
+    let input = Kind::Blob.hash_bytes(&vec![1; 2 << 20]);
+    let has_input = |node| cluster.nodes[&node].store().find_handle(&input).is_some();
+    assert_eq!([2, 3, 4].map(has_input), [false, false, true]);
+    let job = cluster.run_checked(&lines).await.status.job;
+    wait_for_sample(&cluster, job).await;
+    assert_eq!(list_checked_commands(&engines, "checksum").len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn sampled_check_waits_for_a_large_node_for_any_time() {
+    let (mut cluster, engines) = start_faulty_cluster(|options| {
+        options.check_rate = 1.0;
+        if !["node-3:1", "node-4:1"].contains(&&*options.control.descriptor.address) {
+            options.step_memory_bytes = 32 << 20;
+        }
+    })
+    .await;
+    let step = create_step("large", "toolbox", "allocate 100000000 echo 1", &[]);
+    let lines = [cluster.upload_module("toolbox").await, step];
+    cluster.crash_node(3);
+    set_corruption(&engines[4..], |_| true);
+    let key = cluster.run_lines(&lines).await.outputs[0].computation;
+    tokio::time::sleep(Duration::from_secs(1000)).await;
+    cluster.start_node(3).await;
+    wait_for_faults(&cluster, |faults| faults.contains(&key)).await;
 }

@@ -20,12 +20,12 @@ use tokio::time::sleep;
 
 const WRONG_BYTES: &str = "999999999";
 
-async fn create_leaves(cluster: &mut Cluster, numbers: Range<u32>) -> Vec<Value> {
+pub async fn create_leaves(cluster: &mut Cluster, numbers: Range<u32>) -> Vec<Value> {
     let create_leaf = |n: u32| create_step(&n.to_string(), "toolbox", &format!("sum {n}"), &[]);
     numbers.map(create_leaf).chain([cluster.upload_module("toolbox").await]).collect()
 }
 
-fn list_suspect_members(cluster: &Cluster) -> Vec<NodeIndex> {
+pub fn list_suspect_members(cluster: &Cluster) -> Vec<NodeIndex> {
     let view = cluster.get_gateway().control().subscribe_view().borrow().clone();
     view.members().iter().filter(|member| member.is_suspect).map(|member| member.index).collect()
 }

@@ -60,11 +60,12 @@ impl Progress {
         fork
     }
 
-    /// Like [`Self::fork_for_checks`], for checks that sample their steps' thunks again, at any depth.
-    pub fn fork_for_resampling(&self, outputs: Vec<StepIndex>, resampling: RunId) -> Self {
+    /// Like [`Self::fork_for_checks`]. With `resampling`, the checks sample their steps' thunks again,
+    /// at any depth.
+    pub fn fork_for_resampling(&self, outputs: Vec<StepIndex>, resampling: Option<RunId>) -> Self {
         let mut fork = self.fork_for_checks(outputs);
-        fork.dependencies.context.is_resumed = true;
-        fork.dependencies.context.resampling = Some(resampling);
+        fork.dependencies.context.is_resumed |= resampling.is_some();
+        fork.dependencies.context.resampling = resampling;
         fork
     }
 

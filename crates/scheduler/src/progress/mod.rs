@@ -76,8 +76,10 @@ impl Progress {
         context: RunContext,
         (local_node, policy, seed): (NodeIndex, PlacementPolicy, u64),
     ) -> Self {
+        // A resampling must draw the thunks whose checks were lost.
+        let job_seed = u64::from_le_bytes(*context.job.0.first_chunk().expect("16 bytes"));
         Self {
-            verification: Verification::new(seed),
+            verification: Verification::new(if context.depth > 0 { job_seed } else { seed }),
             placement: Placement::new(&graph, &context, policy, seed),
             billing: Billing::default(),
             boundary: None,

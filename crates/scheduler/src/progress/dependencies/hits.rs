@@ -1,6 +1,6 @@
 //! Applies what is known before a run starts: records, publications and stored selections.
 
-use super::{Dependencies, Provenance};
+use super::{Dependencies, Provenance, StepError};
 use crate::RunContext;
 use hashfold_model::{
     Cost, DiagnosticBudget, Evidence, Location, NodeList, Outcome, StepIndex, StepRecord, Witness,
@@ -160,13 +160,15 @@ impl Dependencies {
         self.steps[step].record.add_origin();
     }
 
-    /// Settles the demanded steps that have settled in `other`, another run of the graph.
+    /// Settles the demanded steps that have settled in `other`, another run of the graph. An abort
+    /// of a further execution leaves the outcome valid.
     pub fn copy_outcomes(&mut self, other: &Self) {
+        let is_abort = |cause| matches!(other.steps.errors[&cause], StepError::Aborted(_));
         for step in self.topology.clone().order().iter().copied() {
             let (source, state) = (&other.steps[step], &mut self.steps[step]);
             if let Some(outcome) = source.get_outcome()
                 && source.is_settled()
-                && source.cause.is_none()
+                && source.cause.is_none_or(is_abort)
             {
                 let holders = source.find_value().map(|value| value.holders.clone());
                 state.set_outcome(outcome, holders.unwrap_or_default());
