@@ -95,7 +95,7 @@ A check that reaches [its timeout](../docs/sandbox.md#the-timeout) with more tha
 whose tail calls differ from the recorded ones and then reach the limit on thunks.
 
 A run-time thunk is sampled by the node that awaited it, at any depth. If that node stops before the job's sample has ended, the steps
-and thunks that may have led there are all checked, and their thunks are sampled again. That is repeated up to three times for one job.
+and thunks that may have led there are all checked, and their thunks are sampled again.
 
 ### Suspects
 

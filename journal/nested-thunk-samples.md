@@ -28,3 +28,6 @@ the usual rate. A job on thousands of nodes may see a failure during each resamp
 The first version also sampled a thunk each time that a resampling met it. At a check rate of 1, a Fibonacci recursion of 21 thunks then
 took 818 attempts after its node had stopped. With one sample for each node and resampling it takes 293, which includes computing the lost
 values again, against 61 without a failure. For 11 and 31 thunks it takes 142 and 486.
+
+A resampling has since become [one recursion that waits for its checks](bugs/thunk-check-is-dropped-after-eviction.md). It is no longer
+monitored, and has no limit of three.

@@ -24,7 +24,6 @@ The independent tests saw these once, or found them by reading. Each needs a scr
 - Local nodes that were paused for 90% of the time, or that shared a CPU with three busy processes, were not named as outliers on an overloaded machine.
 - With `execute_twice`, a job takes about 38 s instead of 15 s to fail on full disks. The cause is not isolated.
   `is_waiting_for_disk_space` counts a check's executor.
-- An arbitration does not repeat a third execution that was aborted.
 - `full_disks.rs` never resets `step_failures`, and ignores workers that are down.
 - A tenant's limits on queued steps and unfinished jobs refuse an auditor's `eval`, `verify`, `receipt` and `export`. The timeout of
   a request's body answers 400, although a retry is safe.

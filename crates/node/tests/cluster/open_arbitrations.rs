@@ -9,6 +9,7 @@ use crate::invalidation::{
     look_up_again, wait_for_faults, wait_until,
 };
 use crate::unproven_culprits::{create_leaves, list_suspect_members};
+use hashfold_control::{Command, ReviewCommand};
 use hashfold_model::{
     Answer, CodeVariant, Evidence, JobId, NodeIndex, Object, Outcome, StepRecord, TenantId,
 };
@@ -170,6 +171,8 @@ async fn aborted_third_execution_doubts_the_executors() {
     let options = JobOptions { execute_twice: true, ..JobOptions::default() };
     let job = scenario.cluster.submit_graph(&parse_graph(&lines), options).await;
     assert!(is_faulted(&scenario.cluster.wait_for_report(job).await.outputs[0]));
+    // Both executors will be doubted, and node 4 may review the other one's results.
+    set_corruption(&scenario.engines, |_| false);
     scenario.check_review(&[FAULTY_NODE]).await;
 }
 
@@ -196,4 +199,25 @@ async fn late_conflict_of_a_released_job_doubts_the_executors() {
     node.replication().write_step_records(vec![(answer.computation, record)]).await.unwrap();
     scenario.wait_for_doubt().await;
     wait_until(|| node.control().list_open_arbitrations().is_empty()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn doubted_node_does_not_confirm_its_own_result() {
+    let (mut cluster, engines) = start_faulty_cluster(disable_checks).await;
+    set_corruption(&engines[4..], |_| true);
+    let mut answers = Vec::new();
+    // Each job has one step, whose only large input is on the faulty node.
+    for number in 0..5 {
+        let size_bytes = (1 << 20) + number;
+        let lines = [
+            cluster.upload_module("toolbox").await,
+            cluster.upload_blob("input", vec![1; size_bytes], FAULTY_NODE).await,
+            create_step(&size_bytes.to_string(), "toolbox", "length", &["input"]),
+        ];
+        answers.extend(cluster.run_lines(&lines).await.outputs);
+    }
+    let command = ReviewCommand::DoubtResults { node: FAULTY_NODE, suspect_count: 0 };
+    cluster.get_gateway().control().propose(Command::Review(command)).await.unwrap();
+    wait_for_faults(&cluster, |f| !f.suspects().is_empty() && !f.needs_review()).await;
+    assert_wrong_answers_are_faulted(&answers, &look_up_again(&cluster, TENANT, &answers).await);
 }

@@ -288,9 +288,6 @@ async fn thunks_are_still_sampled_after_their_inputs_are_evicted() {
 #[tokio::test(start_paused = true)]
 async fn tail_call_with_a_large_remote_input_is_sampled() {
     let (mut cluster, engines) = start_faulty_cluster(|options| options.check_rate = 1.0).await;
-    // Nodes 2 and 3 execute only checks, and have no replica of the input.
-    set_refusal(&engines[..4], |_| true);
-    set_refusal(&engines[2..4], |request| request.code == CodeVariant::Shared);
     let lines = [
         cluster.upload_module("toolbox").await,
         cluster.upload_module("branch").await,
@@ -301,8 +298,14 @@ async fn tail_call_with_a_large_remote_input_is_sampled() {
             "inputs": {"condition": "yes"}, "thunks": {"then": "callee"}}),
     ];
     let input = Kind::Blob.hash_bytes(&vec![1; 2 << 20]);
-    let has_input = |node| cluster.nodes[&node].store().find_handle(&input).is_some();
-    assert_eq!([2, 3, 4].map(has_input), [false, false, true]);
+    assert!(cluster.nodes[&4].store().find_handle(&input).is_some());
+    // Node 4 executes the step, and only the nodes without its input can check it.
+    for (node, engine) in cluster.nodes.values().zip(engines[..4].chunks(1)) {
+        match node.store().find_handle(&input) {
+            Some(_) => set_refusal(engine, |_| true),
+            None => set_refusal(engine, |request| request.code == CodeVariant::Shared),
+        }
+    }
     let job = cluster.run_checked(&lines).await.status.job;
     wait_for_sample(&cluster, job).await;
     assert_eq!(list_checked_commands(&engines, "checksum").len(), 1);

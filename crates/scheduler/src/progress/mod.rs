@@ -183,6 +183,8 @@ impl Progress {
             self.verification.sample_hit(&self.dependencies, step, record);
             self.billing.charge_hit(&self.dependencies, step, record);
             self.dispatch_events();
+        } else if let Some(node) = record.doubted_executor {
+            self.placement.avoid_worker(step, node);
         }
     }
 

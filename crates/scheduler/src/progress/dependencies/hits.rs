@@ -3,7 +3,8 @@
 use super::{Dependencies, Provenance, StepError};
 use crate::RunContext;
 use hashfold_model::{
-    Cost, DiagnosticBudget, Evidence, Location, NodeList, Outcome, StepIndex, StepRecord, Witness,
+    Cost, DiagnosticBudget, Evidence, Location, NodeIndex, NodeList, Outcome, StepIndex,
+    StepRecord, Witness,
 };
 use smallvec::smallvec;
 
@@ -16,6 +17,8 @@ pub struct RecordSummary {
     pub(crate) has_second_executor: bool,
     hit: Option<Evidence>,
     pub(crate) witness: Option<Witness>,
+    /// A check must not let this node confirm its own outcome.
+    pub(crate) doubted_executor: Option<NodeIndex>,
     pub(crate) cost: Option<Box<Cost>>,
     /// Only a nested run can find a record that an enclosing run has marked.
     has_run_marker: bool,
@@ -32,8 +35,13 @@ impl RecordSummary {
         let has_evidence = !record.evidence.is_empty();
         let origin = record.find_origin(context.tenant);
         let run_marker = context.compute_run_marker().filter(|_| context.depth > 0);
+        let is_doubted = |witness: &&Witness| {
+            let mut suspects = context.suspects.iter().skip(witness.suspect_count as usize);
+            context.is_check && suspects.any(|(node, _)| *node == witness.executor)
+        };
         Self {
             is_paid,
+            doubted_executor: record.witnesses.iter().find(is_doubted).map(|w| w.executor),
             has_run_marker: run_marker.is_some_and(|marker| record.claims.contains(&marker)),
             has_evidence,
             has_second_executor: record.witnesses.len() > 1,

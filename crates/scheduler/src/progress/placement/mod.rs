@@ -125,6 +125,11 @@ impl Placement {
         self.needs_replanning = true;
     }
 
+    /// `node` gets `step` only if no other worker can execute it.
+    pub fn avoid_worker(&mut self, step: StepIndex, node: NodeIndex) {
+        self.attempts.open_attempt(step).history.avoid_node(node);
+    }
+
     pub fn handle_ended_check(&mut self, step: StepIndex) {
         self.attempts.open_attempt(step).history.avoided_nodes.clear();
     }
