@@ -15,9 +15,10 @@ use hashfold_model::TenantId;
 use hashfold_node::Node;
 use hashfold_transport::Tasks;
 use parking_lot::Mutex;
+use std::collections::BTreeMap;
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 use std::time::Duration;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 pub const TENANTS: [TenantId; 3] = [TenantId(0), TenantId(1), TenantId(2)];
 const CLIENT_COUNT: usize = 3;
@@ -240,6 +241,11 @@ fn draw_load(
 
 /// Reports a second cluster, and tells the checker when the first one marks a node suspect.
 async fn monitor_nodes(cluster: Arc<Cluster>) {
+    /// Only an arbitration that has no verdict for this long may doubt a healthy executor, and only
+    /// beside the corrupting one.
+    const MIN_UNDECIDED_TIME: Duration = Duration::from_secs(15);
+
+    let (mut opening_times, mut has_overdue_arbitration) = (BTreeMap::new(), false);
     loop {
         let mut nodes = cluster.list_running_nodes();
         let shard_count = nodes.iter().map(|node| node.store().get_usage().shard_count).sum();
@@ -253,14 +259,25 @@ async fn monitor_nodes(cluster: Arc<Cluster>) {
                 format!("node {} serves a second cluster", node.transport().get_local_index());
             return cluster.checker.report_violation(Promise::Isolation, description);
         }
-        let list_suspects =
-            |node: &Node| node.control().subscribe_faults().borrow().suspects().to_vec();
         let corrupting_node = cluster.settings.corruption.map(|(index, _)| index);
-        let suspects = nodes.iter().flat_map(list_suspects);
-        let mut suspects = suspects.filter(|(index, _)| *index != hashfold_control::NO_NODE);
-        if let Some((index, _)) = suspects.find(|(index, _)| Some(*index) != corrupting_node) {
-            let description = format!("node {index} is suspect, but corrupts nothing");
-            return cluster.checker.report_violation(Promise::Doubt, description);
+        for node in &nodes {
+            let faults = node.control().subscribe_faults().borrow().clone();
+            let open_keys = node.control().list_open_arbitrations();
+            for key in open_keys {
+                let opened_at = *opening_times.entry(key).or_insert_with(Instant::now);
+                has_overdue_arbitration |= opened_at.elapsed() >= MIN_UNDECIDED_TIME;
+            }
+            let may_doubt_all = has_overdue_arbitration
+                && faults.suspects().iter().any(|(index, _)| Some(*index) == corrupting_node);
+            let suspects = faults.suspects().iter().zip(faults.iterate_proven_suspects());
+            let mut suspects = suspects.filter(|((index, _), proven)| {
+                *index != hashfold_control::NO_NODE && (proven.is_some() || !may_doubt_all)
+            });
+            if let Some(((index, _), _)) = suspects.find(|((n, _), _)| Some(*n) != corrupting_node)
+            {
+                let description = format!("node {index} is suspect, but corrupts nothing");
+                return cluster.checker.report_violation(Promise::Doubt, description);
+            }
         }
         let knows_suspect = |node: &Node| {
             let faults = node.control().subscribe_faults().borrow().clone();

@@ -16,6 +16,9 @@ use tokio::time::{Instant, sleep, timeout};
 
 /// The executors are doubted if an arbitration takes longer. It may still prove one of them faulty.
 const VERDICT_TIMEOUT: Duration = Duration::from_secs(300);
+/// A running job may not have recorded the step's ancestors yet, or may soon arbitrate it itself.
+const MAX_RETRY_COUNT: usize = 4;
+const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 /// Each has a job's description in memory.
 const MAX_RESUMPTION_COUNT: usize = 4;
 const MAX_KEYS_PER_RESUMPTION: usize = 64;
@@ -126,25 +129,37 @@ impl Reviewer {
     /// Doubts the executors of the faults that no job can arbitrate.
     async fn resume_arbitrations(&self, faults: Vec<FaultRecord>) {
         let mut keys = Vec::from_iter(faults.iter().map(|fault| fault.key));
-        let mut has_unavailable_job = false;
-        for job in self.list_candidate_jobs(&keys).await {
-            keys.retain(|key| self.control.is_arbitration_open(key));
-            if keys.is_empty() {
+        let mut is_conclusive = self.arbitrate_in_jobs(&keys).await;
+        keys.retain(|key| faults.iter().any(|fault| fault.key == *key && !fault.may_lack_witness));
+        for _ in 0..MAX_RETRY_COUNT {
+            if !keys.iter().any(|key| self.control.is_arbitration_open(key)) {
                 return;
             }
-            if let Err(error) = self.arbitrate_job_steps(job, &keys).await {
+            sleep(RETRY_INTERVAL).await;
+            is_conclusive = self.arbitrate_in_jobs(&keys).await;
+        }
+        if is_conclusive {
+            let mut faults = self.search_open_faults(&keys).await;
+            faults.retain(|f| !f.may_lack_witness && !self.fault_log.has_proven_suspect(f));
+            self.fault_log.doubt_executors(&faults).await;
+        }
+    }
+
+    /// Returns false if a job that may have one of the steps is unavailable.
+    async fn arbitrate_in_jobs(&self, keys: &[Hash]) -> bool {
+        let mut is_conclusive = true;
+        for job in self.list_candidate_jobs(keys).await {
+            let mut keys = keys.to_vec();
+            keys.retain(|key| self.control.is_arbitration_open(key));
+            if !keys.is_empty()
+                && let Err(error) = self.arbitrate_job_steps(job, &keys).await
+            {
                 tracing::debug!(%job, %error, "cannot resume an arbitration");
-                has_unavailable_job |= !matches!(error, JobError::NotFound);
+                is_conclusive &= matches!(error, JobError::NotFound);
             }
         }
         // A thunk's arbitration may have ended on another node.
-        if has_unavailable_job || self.control.wait_for_read_barrier().await.is_err() {
-            return;
-        }
-        keys.retain(|key| faults.iter().any(|fault| fault.key == *key && !fault.may_lack_witness));
-        let mut faults = self.search_open_faults(&keys).await;
-        faults.retain(|fault| !fault.may_lack_witness && !self.fault_log.has_proven_suspect(fault));
-        self.fault_log.doubt_executors(&faults).await;
+        is_conclusive && self.control.wait_for_read_barrier().await.is_ok()
     }
 
     /// The jobs that may have a step that leads to one of the faults, the likeliest first.
