@@ -74,10 +74,14 @@ impl Scenario {
             .await;
     }
 
-    /// Expects exactly these suspects, a fault for each wrong answer, and no open arbitration.
     async fn check_review(&self, expected_suspects: &[NodeIndex]) {
+        wait_until(|| list_suspect_members(&self.cluster) == expected_suspects).await;
+        self.check_answers().await;
+    }
+
+    /// Expects a fault for each wrong answer, and no open arbitration.
+    async fn check_answers(&self) {
         let cluster = &self.cluster;
-        wait_until(|| list_suspect_members(cluster) == expected_suspects).await;
         wait_for_faults(cluster, |faults| !faults.needs_review()).await;
         let answers = look_up_again(cluster, TENANT, &self.answers).await;
         assert_wrong_answers_are_faulted(&self.answers, &answers);
@@ -173,7 +177,8 @@ async fn aborted_third_execution_doubts_the_executors() {
     assert!(is_faulted(&scenario.cluster.wait_for_report(job).await.outputs[0]));
     // Both executors will be doubted, and node 4 may review the other one's results.
     set_corruption(&scenario.engines, |_| false);
-    scenario.check_review(&[FAULTY_NODE]).await;
+    scenario.wait_for_doubt().await;
+    scenario.check_answers().await;
 }
 
 #[tokio::test(start_paused = true)]
