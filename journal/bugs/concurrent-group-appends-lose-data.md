@@ -14,7 +14,8 @@ The lock was named after the path that the caller passed.
 
 ## Fix
 
-Every writer locks the store's root, which `split_store_path` finds. A bind mount of the store still gets another lock.
+Every writer locks the store's root, which `split_store_path` finds. It also takes a record lock on the directory itself, which a writer
+behind a bind mount sees too.
 
 ## Cost
 
@@ -22,4 +23,4 @@ The commits of separate groups take turns.
 
 ## Test
 
-`test_group_and_its_path_share_a_lock` in `python/tests/test_store_structure.py`.
+`test_group_and_its_path_share_a_lock` in `python/tests/test_store_structure.py`, and the test in `crates/client/src/commit/inode_lock.rs`.

@@ -1,6 +1,7 @@
 //! The locks by which writers take turns, and tell a killed writer's directory from one in use.
 
 use super::file_system::{get_parent, remove_tree, resolve_path};
+use super::inode_lock::InodeLock;
 use super::{Result, WithPath};
 use parking_lot::Mutex;
 use rustix::fs::{AtFlags, CWD};
@@ -55,35 +56,46 @@ pub fn is_output_lock(path: &Path) -> bool {
 }
 
 /// Excludes Hashfold's other writers of one output, if the permissions and the file system allow.
-pub struct OutputLock(Option<(File, PathBuf)>);
+pub struct OutputLock {
+    /// Beside the output, so it also covers an absent one, and is seen by other machines.
+    lock_file: Option<(File, PathBuf)>,
+    inode_lock: Option<InodeLock>,
+}
 
 impl OutputLock {
     /// Waits for the lock. A signal ends the wait with `ErrorKind::Interrupted`.
     pub fn acquire(output: &Path) -> Result<Self> {
         let output = resolve_path(output)?;
-        let name = format!("{OUTPUT_LOCK_PREFIX}{}", get_name_digest(&output));
+        let mut lock = Self { lock_file: Self::acquire_file(&output)?, inode_lock: None };
+        lock.inode_lock = InodeLock::acquire(&output)?;
+        Ok(lock)
+    }
+
+    fn acquire_file(output: &Path) -> Result<Option<(File, PathBuf)>> {
+        let name = format!("{OUTPUT_LOCK_PREFIX}{}", get_name_digest(output));
         let open_in = |directory: &Path| {
             let path = directory.join(&name);
             // NFS locks only a writable file, and another user's is not.
             Some((open_lock_file(&path).or_else(|_| File::open(&path)).ok()?, path))
         };
-        while let Some((file, path)) = open_in(get_parent(&output)).or_else(|| open_in(&output)) {
+        while let Some((file, path)) = open_in(get_parent(output)).or_else(|| open_in(output)) {
             match file.lock() {
                 Err(error) if error.kind() == ErrorKind::Interrupted => {
                     return Err(error).with_path(&path);
                 }
                 // The previous holder has deleted the file that it locked.
                 Ok(()) if !is_file_at(&file, &path) => {}
-                _ => return Ok(Self(Some((file, path)))),
+                _ => return Ok(Some((file, path))),
             }
         }
-        Ok(Self(None))
+        Ok(None)
     }
 }
 
 impl Drop for OutputLock {
     fn drop(&mut self) {
-        if let Some((file, path)) = &self.0 {
+        self.inode_lock = None;
+        if let Some((file, path)) = &self.lock_file {
             _ = fs::remove_file(path);
             // A forked process may share the descriptor.
             _ = file.unlock();

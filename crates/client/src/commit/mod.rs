@@ -4,6 +4,7 @@
 //! visible in one atomic step, and syncs that step. See `journal/local-commits.md`.
 
 mod file_system;
+mod inode_lock;
 mod journal;
 mod link_switch;
 mod locks;
