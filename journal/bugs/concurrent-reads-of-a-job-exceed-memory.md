@@ -17,6 +17,9 @@ Each request loaded its own copy of the graph or report, without a reservation.
 The two functions that load them reserve an estimate for the task's request. They never fail for lack of memory, since several callers take any error for a lost
 object. The gateway drops a request that has waited for 10 s, and answers 429. A submission waits without a timeout, since its job exists. The peaks are now 341 to 521 MiB.
 
+One read may exceed the limit, so that a report of any size is readable. With transfers, reads, long logs and large literals through one node at once, that took it to
+1,024 MiB. While graphs run, such a read therefore also needs room in the process's measured memory, and the peak is 945 MiB.
+
 ## Cost
 
 A node of 1 GiB serves one or two such requests at a time. Requests for one job do not share a copy.

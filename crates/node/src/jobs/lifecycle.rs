@@ -259,6 +259,7 @@ impl Jobs {
         let bytes = self.storage.load_job_encoding(entry).await?;
         let (account, size_bytes) =
             ((entry.spec.tenant, 0), self.storage.estimate_description_bytes(&bytes));
+        self.move_to_larger_node(entry, size_bytes).await;
         if let Some(memory) = self.try_reserve_graph(account, size_bytes) {
             return Ok((self.storage.decode_admitted_description(&bytes)?, memory));
         }

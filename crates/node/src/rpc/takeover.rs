@@ -81,6 +81,11 @@ pub struct HasGraphMemory {
 }
 define_rpc!(HasGraphMemory, 476, bool);
 
+/// The reply is the receiver's `graph_memory_bytes`.
+#[derive(Serialize, Deserialize)]
+pub struct GetGraphCapacity;
+define_rpc!(GetGraphCapacity, 454, u64);
+
 /// Its lane has its own connection and thread, so a node that is only busy answers it.
 #[derive(Serialize, Deserialize)]
 pub struct Probe;

@@ -11,10 +11,12 @@ use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::{cmp::Reverse, pin::pin, time::Duration};
-use tokio::sync::Notify;
+use tokio::{sync::Notify, time::timeout};
 
 /// Shorter than the timeout of a typical HTTP client or proxy.
 pub const MEMORY_WAIT_TIMEOUT: Duration = Duration::from_secs(10);
+/// Graphs and steps free memory without waking the requests that wait.
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// Reads may take one part in this many of the memory that graphs and awaits leave.
 const FREE_MEMORY_DIVISOR: u64 = 4;
 /// A smaller load never waits.
@@ -84,18 +86,34 @@ impl Services {
                 loads.truncate(MAX_COUNTED_LOAD_COUNT);
             }
         }
-        let mut waiting = pin!(self.read_budget.wait_for_memory(|| {
+        let try_reserve = || {
             let (limit, (reservation, loads)) =
                 (self.compute_read_limit(), &mut *request.memory.lock());
             let total_bytes = loads.iter().map(|(_, size_bytes)| size_bytes).sum();
-            reservation.try_grow(total_bytes, limit).then_some(())
-        }));
-        if tokio::time::timeout(MEMORY_WAIT_TIMEOUT, &mut waiting).await.is_err() {
+            // A request without a timeout is not repeated, so it cannot wait for graphs to end.
+            let allows_overdraft = || {
+                !request.has_timeout.load(Ordering::Relaxed) || self.has_spare_memory(size_bytes)
+            };
+            reservation.try_grow_if(total_bytes, limit, allows_overdraft).then_some(())
+        };
+        let mut waiting = pin!(async {
+            let wait = || timeout(RETRY_INTERVAL, self.read_budget.wait_for_memory(&try_reserve));
+            while wait().await.is_err() {}
+        });
+        if timeout(MEMORY_WAIT_TIMEOUT, &mut waiting).await.is_err() {
             if request.has_timeout.load(Ordering::Relaxed) {
                 request.timed_out.notify_one();
             }
             waiting.await;
         }
+    }
+
+    /// A node without graphs always serves one request, since nothing else would free memory.
+    fn has_spare_memory(&self, size_bytes: u64) -> bool {
+        self.get_graph_bytes() < MIN_COUNTED_BYTES
+            || (self.options.measure_memory_bytes)().is_none_or(|used_bytes| {
+                used_bytes + size_bytes <= self.options.memory_pressure_bytes
+            })
     }
 
     fn compute_read_limit(&self) -> SharedLimit {

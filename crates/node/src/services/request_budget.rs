@@ -59,10 +59,20 @@ impl RequestBudget {
 impl Reservation {
     /// Returns whether the reservation has at least `size_bytes` now.
     pub fn try_grow(&mut self, size_bytes: u64, limit: SharedLimit) -> bool {
+        self.try_grow_if(size_bytes, limit, || true)
+    }
+
+    /// Like [`Self::try_grow`], and starts an overdraft only if `allows_overdraft`.
+    pub(super) fn try_grow_if(
+        &mut self,
+        size_bytes: u64,
+        limit: SharedLimit,
+        allows_overdraft: impl FnOnce() -> bool,
+    ) -> bool {
         let Some(added_bytes @ 1..) = size_bytes.checked_sub(self.size_bytes) else { return true };
         let mut usage = self.budget.0.0.lock();
         if !self.is_overdraft && !limit.admits(&usage.used_bytes, self.tenant, added_bytes) {
-            if usage.has_overdraft {
+            if usage.has_overdraft || !allows_overdraft() {
                 return false;
             }
             (usage.has_overdraft, self.is_overdraft) = (true, true);

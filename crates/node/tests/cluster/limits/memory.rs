@@ -361,3 +361,31 @@ async fn worker_starts_no_step_while_many_logs_are_unrecorded() {
     let report = cluster.wait_for_report(job).await;
     assert!(get_error(&report, STEP_COUNT - 1).ends_with(&log), "the log is incomplete");
 }
+
+#[tokio::test(start_paused = true)]
+async fn job_that_exceeds_the_memory_of_its_successor_moves_to_a_larger_node() {
+    let mut cluster = Cluster::start_with_options(3, |options| {
+        limit_memory(options);
+        (options.slot_count, options.control.descriptor.slot_count) = (0, 0);
+        if options.control.descriptor.address == "node-0:1" {
+            options.graph_memory_bytes /= 4;
+        }
+    })
+    .await;
+    // Node 1 has a job, so the log chooses node 0.
+    for node in [1, 2] {
+        let mut lines = create_padded_graph(&mut cluster, node).await;
+        if node == 1 {
+            lines[1]["text"] = json!("short");
+        }
+        let (jobs, job) = (&cluster.nodes[&node.into()].jobs, JobId([node; 16]));
+        let description = parse_graph(&lines).encode().into();
+        jobs.submit_job(TENANT, job, description, JobOptions::default()).await.unwrap();
+        jobs.wait_until_accepted(TENANT, job).await.unwrap();
+    }
+    let job = JobId([2; 16]);
+    cluster.crash_node(2);
+    wait_for_status(&cluster, job, "can execute steps").await;
+    let entry = cluster.get_gateway().control().find_unfinished_job(job).unwrap();
+    assert_eq!((entry.coordinator, entry.epoch), (1, 2));
+}

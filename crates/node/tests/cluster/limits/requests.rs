@@ -1,6 +1,6 @@
 //! Transfers and reads wait for memory, and then get status 429.
 
-use crate::harness::{Cluster, create_step};
+use crate::harness::{Cluster, create_step, parse_graph};
 use crate::tokens::{OPERATOR_TOKEN, apply_on_all_nodes};
 use axum::http::{Request, Response, StatusCode};
 use axum::{Router, body::Body, body::to_bytes};
@@ -8,7 +8,8 @@ use futures::{StreamExt, future::join_all, stream};
 use hashfold_audit::Signer;
 use hashfold_control::{Command, Principal, Role, hash_token};
 use hashfold_gateway::{GatewayOptions, create_router};
-use std::time::Duration;
+use hashfold_node::SimulatedProcessor;
+use std::{sync::Arc, time::Duration};
 use tokio::time::{sleep, timeout};
 use tower_service::Service;
 
@@ -89,15 +90,21 @@ async fn single_body_may_exceed_the_budget() {
     assert_eq!(response.status(), StatusCode::OK);
 }
 
-#[tokio::test(start_paused = true)]
-async fn reads_of_a_large_job_take_turns_and_unread_responses_are_limited() {
-    let mut cluster =
-        Cluster::start_with_options(3, |options| options.graph_memory_bytes = 16 << 20).await;
+/// A graph whose report has 0.3 MB.
+async fn create_outputs(cluster: &mut Cluster) -> Vec<serde_json::Value> {
     let mut lines = vec![cluster.upload_module("toolbox").await];
     for index in 0..1000 {
         let name = format!("{index:0200}");
         lines.push(create_step(&name, "toolbox", &format!("sum {index}"), &[]));
     }
+    lines
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_of_a_large_job_take_turns_and_unread_responses_are_limited() {
+    let mut cluster =
+        Cluster::start_with_options(3, |options| options.graph_memory_bytes = 16 << 20).await;
+    let lines = create_outputs(&mut cluster).await;
     let report = cluster.run_lines(&lines).await;
     let (job, gateway) = (report.status.job, open_gateway(&cluster));
     let sources_route = format!("GET /v1/computations/{}/sources", report.outputs[0].computation);
@@ -108,4 +115,26 @@ async fn reads_of_a_large_job_take_turns_and_unread_responses_are_limited() {
     let route = format!("GET /v1/jobs/{job}/report");
     let count = count_admitted_requests(&gateway, &route, REQUEST_COUNT).await;
     assert!((2..REQUEST_COUNT).contains(&count), "{count} requests");
+}
+
+#[tokio::test(start_paused = true)]
+async fn read_beyond_its_limit_waits_for_the_graphs_of_a_full_node() {
+    let mut cluster = Cluster::start_with_options(1, |options| {
+        let processor = SimulatedProcessor::default();
+        processor.set_slowdown_factor(1000);
+        (options.processor, options.graph_memory_bytes) = (Arc::new(processor), 8 << 20);
+        options.measure_memory_bytes = || Some(1 << 40);
+    })
+    .await;
+    let lines = create_outputs(&mut cluster).await;
+    let route = format!("GET /v1/jobs/{}/report", cluster.run_lines(&lines).await.status.job);
+    let slow_step = create_step("slow", "toolbox", "spin 10000000 echo 1", &[]);
+    let graph = parse_graph(&[lines, vec![slow_step]].concat());
+    let job = cluster.submit_graph(&graph, Default::default()).await;
+    let gateway = open_gateway(&cluster);
+    let send = || start_request(&gateway, OPERATOR_TOKEN, &route, Body::empty());
+    assert_eq!(send().await.status(), StatusCode::TOO_MANY_REQUESTS);
+    cluster.wait_for_report(job).await;
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(send().await.status(), StatusCode::OK);
 }
