@@ -20,7 +20,7 @@ By reading, a job could stay `running` indefinitely, some of the time with a wro
 An owner that answers no attempt of a call for 120 s is replaced, and 200 rejected sets of seals resume the job from its records. After three such failures, the job is no longer partitioned.
 After three failures to finish, the inputs' coverage continues beside that of the outputs. All holders of an output take turns with the coordinator.
 
-`waiting_for` names a wait for seals, for records, and for workers that all refuse steps.
+`waiting_for` names a wait for seals, for records, for the outputs' packs, and for workers that all refuse steps.
 
 ## Cost
 

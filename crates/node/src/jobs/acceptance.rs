@@ -158,7 +158,6 @@ impl Jobs {
             () = self.storage.wait_for_lost_input(entry.id, &graph) => {}
             () = sleep(INPUT_COVERAGE_TIMEOUT) => {}
         }
-        live.status.lock().waiting_for = Some("the packs of its outputs".into());
         acceptance.target.send_modify(|target| *target = Some(CoverageTarget::Outputs));
     }
 

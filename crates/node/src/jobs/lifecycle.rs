@@ -381,7 +381,8 @@ impl Jobs {
             let finish = finish?;
             let mut ending = live.add_progress(finish.clone());
             if observer.options.requires_acceptance {
-                let covering = self.cover_outputs(entry, &report, &finish).await;
+                let covering = self.cover_outputs(entry, &report, &finish);
+                let covering = live.describe_wait("the packs of its outputs", covering).await;
                 // An output of any partition may have been lost or removed since it was stored.
                 let mut commands = covering.inspect_err(|_| driver.request_reconfirmation())?;
                 commands.push(ending);

@@ -127,6 +127,11 @@ impl Continuation {
         }
     }
 
+    /// Otherwise another node would repeat the step's tail calls and awaits, however long they took.
+    pub(super) fn is_restartable(&self) -> bool {
+        self.tail_calls.is_empty() && self.awaited.is_empty()
+    }
+
     /// The resolved key of the step itself.
     pub(super) fn get_first_key(&self) -> Hash {
         self.tail_calls.first().map_or(self.key, |call| call.key)
@@ -451,7 +456,15 @@ impl Worker {
                     // A sampled check without a continuation may be preempted again at once.
                     match task.mode.is_background() && continuation.awaited.is_empty() {
                         true => state.queue.requeue_step(task.step_id),
-                        false => state.queue.resume_step(task.step_id, Box::new(continuation)),
+                        false => {
+                            let (step_id, is_restartable) =
+                                (task.step_id, continuation.is_restartable());
+                            state.queue.resume_preempted_step(
+                                step_id,
+                                continuation.into(),
+                                is_restartable,
+                            )
+                        }
                     }
                 }
                 Some(Interruption::TimedOut) => self.stop_timed_out_step(state, task, continuation),

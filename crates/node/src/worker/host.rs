@@ -335,10 +335,7 @@ impl Host for NodeHost<'_> {
 
     fn reserve_memory(&mut self, size_bytes: u64) -> Result<u64, Abort> {
         let start_time = Instant::now();
-        // Another node would repeat the step's tail calls and awaits, however long they took.
-        let is_restartable = self.continuation.tail_calls.is_empty()
-            && self.continuation.awaited.is_empty()
-            && !self.task.mode.is_background();
+        let is_restartable = self.continuation.is_restartable() && !self.task.mode.is_background();
         let result =
             self.worker.reserve_memory(self.cancellation_group, size_bytes, is_restartable);
         self.blocked_time += start_time.elapsed();

@@ -11,6 +11,7 @@ use std::time::Duration;
 use tokio::time::{sleep, timeout};
 
 const CONTROL_PACKET: u16 = 100;
+const STORE_FRAGMENT: u16 = 300;
 const READ_FRAGMENT: u16 = 302;
 const PACK_OBJECTS: u16 = 310;
 const INPUT_COUNT: usize = 300;
@@ -303,20 +304,19 @@ async fn a_job_whose_outputs_cannot_be_packed_returns_to_its_inputs() {
     let mut cluster = Cluster::start_with_options(7, lower_packing_threshold).await;
     let lines = [
         cluster.upload_module("toolbox").await,
-        create_step("output", "toolbox", "generate 30000000 1", &[]),
+        cluster.upload_blob("input", vec![1; INPUT_BYTES], 3).await,
+        create_step("output", "toolbox", "generate 30000000 1", &["input"]),
     ];
-    cluster.nodes.keys().for_each(|index| cluster.network.block_method(*index, PACK_OBJECTS));
+    cluster.nodes.keys().for_each(|index| cluster.network.block_method(*index, STORE_FRAGMENT));
     let options = JobOptions { requires_acceptance: true, ..JobOptions::default() };
     let job = cluster.submit_graph(&parse_graph(&lines), options).await;
     let gateway = cluster.get_gateway();
     let get_blocker = async || gateway.jobs.get_job_status(TENANT, job).await.unwrap().waiting_for;
-    while get_blocker().await.as_deref() != Some("the packs of its inputs") {
-        sleep(Duration::from_millis(10)).await;
-    }
-    while get_blocker().await.as_deref() == Some("the packs of its inputs") {
+    while get_blocker().await.as_deref() != Some("the packs of its outputs") {
+        assert!(gateway.control().find_unfinished_job(job).is_some());
         sleep(Duration::from_millis(100)).await;
     }
-    // A fragment of the module fits on each disk, but none of the output.
+    // A fragment of the inputs fits on each disk, but none of the output.
     for disk in &cluster.disks {
         let used_bytes = disk.get_used_bytes() + (4 << 20);
         let reserve_bytes = hashfold_store::compute_reserve_bytes(2 * used_bytes);

@@ -172,3 +172,28 @@ async fn timeline_tells_waiting_for_other_jobs_from_idle_time() {
     let percentage = 100 * (sample.executing_us + sample.queued_us) / capacity_us;
     assert!(sample.queued_us > capacity_us / 3 && (85..=105).contains(&percentage), "{sample:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn step_that_a_heavier_tenant_has_preempted_moves_to_an_idle_node() {
+    let mut workload = Workload::start(|options| {
+        slow_down::<LONG_SLOWDOWN>(options);
+        (options.slot_count, options.control.descriptor.slot_count) = (1, 1);
+    })
+    .await;
+    let (tenant, toolbox) = (workload.tenants[0], workload.toolbox.clone());
+    let cluster = &mut workload.cluster;
+    let command = Command::SetWeight { tenant, weight: 1000.try_into().unwrap() };
+    cluster.get_gateway().control().propose(command).await.unwrap();
+    let lines = [toolbox.clone(), create_step("long", "toolbox", "spin 10000000 echo", &[])];
+    let (job, description) = (JobId([1; 16]), parse_graph(&lines).encode().into());
+    cluster.get_gateway().jobs.submit_job(tenant, job, description, <_>::default()).await.unwrap();
+    sleep(Duration::from_secs(1)).await;
+
+    let create_line = |index| {
+        create_step(&format!("{index}"), "toolbox", &format!("spin 20000 sum {index}"), &[])
+    };
+    let lines = Vec::from_iter((0..NODE_COUNT).map(create_line).chain([toolbox]));
+    let start_time = Instant::now();
+    cluster.run_checked(&lines).await;
+    assert!(start_time.elapsed() < Duration::from_secs(30), "{:?}", start_time.elapsed());
+}

@@ -60,6 +60,8 @@ pub(super) struct QueuedStep<D: QueueData> {
     /// The resolved key may be recorded, and has not been looked up.
     pub may_hit: bool,
     pub continuation: Option<Box<D::Continuation>>,
+    /// `continuation` has no progress, so another worker loses nothing by starting the step again.
+    is_restartable: bool,
 }
 
 impl<D: QueueData> QueuedStep<D> {
@@ -156,9 +158,19 @@ impl<D: QueueData> Queue<D> {
     }
 
     pub fn resume_step(&mut self, step_id: RunStepId, continuation: Box<D::Continuation>) {
+        self.resume_preempted_step(step_id, continuation, false);
+    }
+
+    /// A step that `is_restartable` may be handed over without its `continuation`.
+    pub fn resume_preempted_step(
+        &mut self,
+        step_id: RunStepId,
+        continuation: Box<D::Continuation>,
+        is_restartable: bool,
+    ) {
         self.edit_run(step_id.run, |editor| {
             if let Some(queued) = editor.run.steps.get_mut(&step_id.step) {
-                queued.continuation = Some(continuation);
+                (queued.continuation, queued.is_restartable) = (Some(continuation), is_restartable);
                 queued.may_hit = false;
                 editor.make_runnable(step_id.step);
             }
@@ -172,7 +184,8 @@ impl<D: QueueData> RunEditor<'_, D> {
         let previous = std::mem::replace(&mut queued.stage, stage);
         queued.cursor = (0, 0);
         let AssignedStep { rank, mode, .. } = queued.assigned;
-        let is_movable = queued.assigned.is_movable && queued.continuation.is_none();
+        let is_movable =
+            queued.assigned.is_movable && (queued.continuation.is_none() || queued.is_restartable);
         // Only a step that needs nothing else to start may hold the budget, or it could deadlock.
         if previous.is_ready()
             && !stage.is_ready()
@@ -280,6 +293,7 @@ impl<D: QueueData> RunEditor<'_, D> {
             cursor,
             may_hit,
             continuation: None,
+            is_restartable: false,
         };
         self.count_stage(stage, 1);
         self.run.steps.insert(step, Box::new(queued));

@@ -3,13 +3,15 @@
 use super::{OWNER, Script};
 use crate::client::Result;
 use crate::workload::{SLOW_STEP_FUEL_MS, Workload};
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 use tokio::time::sleep;
 
 const ADOPT_OWNERS_METHOD: u16 = 475;
 const PAIR_COUNT: u64 = 24;
 /// Exceeds the time for which a successor waits for the owners.
-const MAX_OUTAGE_MS: u64 = 16_000;
+const MIN_OUTAGE: Duration = Duration::from_secs(11);
+/// By then the root has found the intermediates lost, and has assigned their steps.
+const MIN_RUN_TIME: Duration = Duration::from_millis(500);
 
 impl Script {
     pub(super) async fn run_takeover_without_layout(&mut self) -> Result<()> {
@@ -24,12 +26,12 @@ impl Script {
         let second = Arc::new(second);
         let job = self.client.upload_and_submit_job(OWNER, &second, second.graph.clone()).await?;
         self.client.wait_until_accepted(&job).await?;
-        sleep(self.random.draw_duration(2 * SLOW_STEP_FUEL_MS)).await;
+        sleep(MIN_RUN_TIME + self.random.draw_duration(2 * SLOW_STEP_FUEL_MS)).await;
         for node in self.cluster.list_machines() {
             self.cluster.network.block_method(node, ADOPT_OWNERS_METHOD);
         }
         self.restart_coordinator().await?;
-        sleep(self.random.draw_duration(MAX_OUTAGE_MS)).await;
+        sleep(MIN_OUTAGE + self.random.draw_duration(4 * SLOW_STEP_FUEL_MS)).await;
         self.cluster.network.heal();
         self.restart_coordinator().await?;
         self.client.wait_for_outputs(&job).await.map(drop)
