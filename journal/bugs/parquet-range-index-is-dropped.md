@@ -18,7 +18,7 @@ Such an index becomes the column that any other index would be, unless it is unn
 
 ## Cost
 
-The labels take 8 bytes for each row on the client. If files with and without such a column are stacked, it is NaN for the latter.
+The labels take 8 bytes for each row on the client.
 
 ## Test
 

@@ -285,6 +285,22 @@ def test_parquet_range_index_is_a_column_like_any_index(tmp_path: Path, name: st
         xr.testing.assert_identical(actual.compute(), expected)
 
 
+@pytest.mark.parametrize("starts", [(0, 3), (3, 0), (0, 0, 3), (0, 0)])
+def test_index_of_parquet_files_is_complete_or_absent(tmp_path: Path, starts: Any) -> None:
+    for index, start in enumerate(starts):
+        frame = pd.DataFrame({"t": 280.0}, pd.RangeIndex(start, start + 3))
+        frame.to_parquet(tmp_path / f"{index}.parquet")
+    for preprocess, offsets in [(None, [0, 1, 2]), (lambda x: x.isel(index=[1, 2]), [1, 2])]:
+        actual = hashfold.open_dataset(
+            tmp_path / "*.parquet", concat_dim="index", preprocess=preprocess
+        )
+        expected = xr.Dataset({"t": ("index", [280.0] * len(starts) * len(offsets))})
+        if any(starts):
+            expected["__index_level_0__"] = "index", np.add.outer(starts, offsets).ravel()
+        xr.testing.assert_identical(actual.compute(), expected)
+        assert actual.dtypes == expected.dtypes
+
+
 @pytest.mark.parametrize(
     ("dtype", "chunk_sizes"), [("f4", None), ("i4", None), ("f4", [400]), ("i4", [400])]
 )

@@ -24,7 +24,7 @@ from hashfold.arrays.input.grib import GRIB_OPTIONS, open_grib
 from hashfold.arrays.input.indexing import MIN_PARALLEL_FILE_COUNT, index_files
 from hashfold.arrays.input.listing import Match, convert_read_errors, expand_paths, is_result_tree
 from hashfold.arrays.input.netcdf import HDF5_SIGNATURE, open_netcdf
-from hashfold.arrays.input.parquet import open_parquet
+from hashfold.arrays.input.parquet import DEFAULT_INDEX_KEY, add_default_indexes, open_parquet
 from hashfold.arrays.input.versions import add_fingerprints, check_content_hash, read_version
 from hashfold.arrays.input.zarr_store import open_zarr
 from hashfold.arrays.output import hooks  # noqa: F401 (it installs its hooks)
@@ -193,10 +193,17 @@ class Opener:
         result: Any = self.preprocess(dataset) if self.preprocess else dataset
         return Part(path, result.to_dataset() if isinstance(result, xr.DataArray) else result)
 
-    def open_netcdf_part(self, file: StoredFile) -> Part:
+    def _open_file(self, file: StoredFile) -> xr.Dataset:
         with name_file(file.path):
-            dataset = open_file(file, self.options, self.cache)
-            return self._prepare_part(file.file_system, file.path, dataset)
+            return open_file(file, self.options, self.cache)
+
+    def _open_file_parts(self, files: Sequence[StoredFile]) -> Iterator[Part]:
+        datasets = add_default_indexes(map(self._open_file, files))
+        for file, dataset in zip(files, datasets, strict=True):
+            dataset.encoding.pop(DEFAULT_INDEX_KEY, None)
+            with name_file(file.path):
+                part = self._prepare_part(file.file_system, file.path, dataset)
+            yield part
 
     def open_series_part(self, file: StoredFile) -> Part:
         with name_file(file.path), convert_read_errors():
@@ -204,7 +211,7 @@ class Opener:
             has_sidecars = is_uncached and read_version(file, 0, 4).startswith(TIFF_SIGNATURES)
         if has_sidecars:
             raise series.IrregularFilesError
-        return self.open_netcdf_part(file)
+        return next(self._open_file_parts([file]))
 
     def open_zarr_part(self, match: Match) -> Part:
         file_system, path, _ = match
@@ -221,11 +228,9 @@ class Opener:
             return self._prepare_part(file_system, path, dataset)
 
     def open_parts(self, matches: list[Match]) -> list[Part]:
-        files = iter(self.index_files([match.file for match in matches if match.file]))
-        return [
-            self.open_netcdf_part(next(files)) if match.file else self.open_zarr_part(match)
-            for match in matches
-        ]
+        files = self.index_files([match.file for match in matches if match.file])
+        parts = self._open_file_parts(files)
+        return [next(parts) if match.file else self.open_zarr_part(match) for match in matches]
 
 
 def open_dataset(

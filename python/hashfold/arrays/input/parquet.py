@@ -2,7 +2,7 @@
 
 import functools
 import re
-from collections.abc import Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from typing import Any
 
 import numpy as np
@@ -16,6 +16,9 @@ from hashfold.arrays.input.versions import open_version, read_version
 from hashfold.errors import InvalidInputError, UnsupportedFormatError
 
 DIMENSION = "index"
+UNNAMED_INDEX = "__index_level_0__"
+# In a dataset's encoding: whether its index is omitted, since it only numbers the rows from 0.
+DEFAULT_INDEX_KEY = "has_default_index"
 PHYSICAL_TYPES = {
     "BOOLEAN": "bool",
     "INT32": "int32",
@@ -113,14 +116,19 @@ def index_column(file: StoredFile, reader: Any, name: str, dtype: np.dtype[Any])
 
 
 def list_range_indexes(schema: Any, row_count: int) -> dict[str, Any]:
-    """pandas stores a `RangeIndex` only in the metadata. It is named as a column would be."""
-    indexes = {}
+    """pandas stores a `RangeIndex` only in the metadata. It is named as a column would be.
+
+    The labels of the default index, which is unnamed and numbers the rows from 0, are `None`.
+    """
+    indexes: dict[str, Any] = {}
     for item in (schema.pandas_metadata or {}).get("index_columns", []):
         if isinstance(item, dict) and item["kind"] == "range":
             name, labels = item["name"], range(item["start"], item["stop"], item["step"])
+            if name is None and labels == range(row_count):
+                indexes[UNNAMED_INDEX] = None
             # The metadata outlasts a selection of rows, and pyarrow then ignores it too.
-            if len(labels) == row_count and not (name is None and labels == range(row_count)):
-                name = "__index_level_0__" if name is None or name in schema.names else str(name)
+            elif len(labels) == row_count:
+                name = UNNAMED_INDEX if name is None or name in schema.names else str(name)
                 indexes[name] = np.arange(labels.start, labels.stop, labels.step, dtype=np.int64)
     return indexes
 
@@ -142,6 +150,25 @@ def open_parquet(file: StoredFile, options: Mapping[str, Any]) -> xr.Dataset:
                 coordinates[field.name] = (DIMENSION, load_column(column, types))
         indexes = list_range_indexes(reader.schema_arrow, reader.metadata.num_rows)
     for name, labels in indexes.items():
-        if name not in dropped:
+        if name not in dropped and labels is not None:
             variables[name] = (DIMENSION, labels if name == DIMENSION else convert_to_lazy(labels))
-    return xr.Dataset(variables, coordinates)
+    dataset = xr.Dataset(variables, coordinates)
+    if UNNAMED_INDEX in indexes and UNNAMED_INDEX not in dataset and DIMENSION in dataset.dims:
+        dataset.encoding[DEFAULT_INDEX_KEY] = True
+    return dataset
+
+
+def add_default_indexes(datasets: Iterable[xr.Dataset]) -> Iterator[xr.Dataset]:
+    """Adds the omitted indexes if any of `datasets` has an unnamed one, so that none gets NaN."""
+    pending, has_index = [], False
+    for dataset in datasets:
+        has_index |= UNNAMED_INDEX in dataset.data_vars
+        pending.append(dataset)
+        if has_index or DEFAULT_INDEX_KEY not in pending[0].encoding:
+            for item in pending:
+                if DEFAULT_INDEX_KEY in item.encoding:
+                    labels = np.arange(item.sizes[DIMENSION], dtype=np.int64)
+                    item[UNNAMED_INDEX] = (DIMENSION, convert_to_lazy(labels))
+                yield item
+            pending = []
+    yield from pending
