@@ -144,3 +144,18 @@ def test_default_fill_value_of_zarr_is_a_label(
     )
     labels.attrs["_ARRAY_DIMENSIONS"] = ["x"]
     np.testing.assert_array_equal(hashfold.open_dataset(tmp_path).x, expected)
+
+
+@pytest.mark.parametrize("calendar", ["standard", "noleap"])
+@pytest.mark.parametrize("dtype", ["i8", "f8"])
+def test_default_fill_value_of_zarr_is_a_time(tmp_path: Path, dtype: str, calendar: str) -> None:
+    attributes = {"units": "days since 2000-01-01", "calendar": calendar}
+    zarr.open_group(tmp_path / "input", zarr_format=2).create_array(
+        "time",
+        data=np.arange(2, dtype=dtype),
+        attributes={"_ARRAY_DIMENSIONS": ["time"], **attributes},
+    )
+    dataset = hashfold.open_dataset(tmp_path / "input")
+    dataset.to_netcdf(tmp_path / "copy.nc")
+    for item in (dataset, hashfold.open_dataset(tmp_path / "copy.nc")):
+        assert item.time.dt.day.values.tolist() == [1, 2]

@@ -137,11 +137,8 @@ def decode_lazily(container: Container, name: str, decoded: xr.Variable, is_mask
 def find_missing_elements(container: Container, name: str) -> NDArray[np.bool_]:
     """Loads the variable."""
     raw = container.dataset.variables[name].load()
-    ignored_keys: list[str] = []
-    if raw.dims == (name,):
-        # A dimension coordinate's range is only a description.
-        ignored_keys += RANGE_ATTRIBUTES
-        ignored_keys += ["_FillValue"] if container.has_implicit_fill_value(name) else []
+    # A dimension coordinate's range is only a description.
+    ignored_keys = RANGE_ATTRIBUTES if raw.dims == (name,) else ()
     attributes = {key: value for key, value in raw.attrs.items() if key not in ignored_keys}
     masking = conventions.describe_masking(raw.dtype, attributes)
     if (default := find_default_fill_value(container, raw)) is not None:
@@ -192,6 +189,8 @@ def decode_dataset(container: Container, options: Mapping[str, Any]) -> xr.Datas
     }
     for name in masked_names:
         with name_variable(container, name):
+            if raw.variables[name].dims == (name,) and container.has_implicit_fill_value(str(name)):
+                raw.variables[name].attrs.pop("_FillValue", None)
             conventions.normalize_attributes(raw.variables[name].attrs)
 
     # xarray would decode a missing time to a wrong date, or overflow, so it gets a valid one.
