@@ -413,6 +413,23 @@ def test_dataclass_fields_keep_their_metadata_and_types() -> None:
         run_script(lambda: dataclasses.fields(Offsets)[1].type == list[int] | None)
 
 
+def test_uncapturable_field_metadata_fails_only_when_used() -> None:
+    @dataclasses.dataclass
+    class Weights:
+        scale: int = dataclasses.field(default=2, metadata={"type": float | None, "units": "K"})
+
+    def get_metadata() -> Any:
+        return dataclasses.fields(Weights)[0].metadata
+
+    assert run_script(lambda: (Weights().scale, get_metadata()["units"])) == (2, "K")
+    for function in (
+        lambda: get_metadata()["type"] == float | None,
+        lambda: not get_metadata()["type"],
+    ):
+        with pytest.raises(TypeError, match="metadata of this dataclass field"):
+            run_script(function)
+
+
 def test_xarray_objects_keep_their_indexes() -> None:
     array = xr.DataArray([[1, 2], [3, 4]], {"lat": ("lat", [10, 0], {"a": 1}), "lon": [0, 20]})
     labeled = array.drop_indexes("lon").assign_coords(zone=("lat", [5, 6])).set_xindex("zone")

@@ -1,5 +1,6 @@
 """The sandbox's substitutes behave like the compiled packages."""
 
+import collections
 import datetime
 from typing import Any
 
@@ -7,6 +8,7 @@ import cftime
 import numba
 import numpy as np
 import pytest
+from hashfold.functions.objects import describe_numba_function
 from hashfold.functions.substitutes import cftime as plain_cftime
 from hashfold.functions.substitutes import numba as plain_numba
 
@@ -63,6 +65,35 @@ def test_signatures_of_jit_agree_with_numba(signatures: Any) -> None:
     substitute = plain_numba.njit(signatures)(compute_spread)
     for arguments in [(np.float32(101335), np.float32(101325)), (5, 2), (5.0, 2)]:
         assert substitute(*arguments) == original(*arguments)
+
+
+Bounds = collections.namedtuple("Bounds", ["lower", "upper"])
+
+
+@pytest.mark.parametrize(
+    ("signatures", "function", "arguments"),
+    [
+        (
+            "optional(i8)(optional(f8))",
+            lambda x: None if x is None else x * x,
+            [None, np.float32(101325)],
+        ),
+        ("(f8,)", lambda x: [x, x * x], [np.float32(101325)]),
+        ([(numba.typeof(Bounds(1.0, 2.0)),)], lambda x: x.upper, [Bounds(1.0, 2.0)]),  # type: ignore[no-untyped-call]
+        ("(NPTimedelta('s'),)", lambda x: x / 2, [np.timedelta64(4, "s")]),
+        (["i8(ListType(f8))", "f8(f8)"], lambda x: 0.5, [1.0, numba.typed.List([1.0])]),
+    ],
+)
+def test_other_types_of_signatures_agree_with_numba(
+    signatures: Any, function: Any, arguments: list[Any]
+) -> None:
+    original: Any = numba.njit(signatures)(function)
+    description: Any = describe_numba_function(original)
+    substitutes = [plain_numba.njit(*description[2])(function)]
+    if isinstance(signatures[0], str):
+        substitutes.append(plain_numba.njit(signatures)(function))
+    for substitute in substitutes:
+        assert list(map(substitute, arguments)) == list(map(original, arguments))
 
 
 def test_date_finds_an_equal_standard_date() -> None:

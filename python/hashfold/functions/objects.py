@@ -14,6 +14,7 @@ import re
 import types
 import typing
 import uuid
+from collections.abc import Mapping
 from types import (
     GetSetDescriptorType,
     MemberDescriptorType,
@@ -65,13 +66,18 @@ def is_generated(member: Any) -> bool:
 
 
 def create_uncaptured_type(message: str) -> Any:
-    """Runs in the sandbox. Most programs never read a field's type, so only a use of it fails."""
+    """Runs in the sandbox. Few programs read a field's type or metadata, so only a use fails."""
 
     def raise_error(*_: Any) -> Any:
         raise TypeError(message)
 
-    names = ("__call__", "__eq__", "__getattribute__", "__hash__", "__repr__")
+    names = ("__bool__", "__call__", "__eq__", "__getattribute__", "__hash__", "__repr__")
     return type("UncapturedType", (), dict.fromkeys(names, raise_error))()
+
+
+def encode_uncaptured(writer: "ScriptWriter", attribute_name: str) -> str:
+    message = f"the {attribute_name} of this dataclass field cannot be captured; see use_packages"
+    return writer.encode_call(writer.encode_value(create_uncaptured_type), message)
 
 
 def encode_annotation(writer: "ScriptWriter", annotation: Any) -> str:
@@ -85,8 +91,15 @@ def encode_annotation(writer: "ScriptWriter", annotation: Any) -> str:
             return f"import_module('typing').Union[{expression}]"
     elif origin is None and (expression := writer.try_encode_value(annotation)):
         return expression
-    message = "the annotation of this dataclass field cannot be captured; see use_packages"
-    return writer.encode_call(writer.encode_value(create_uncaptured_type), message)
+    return encode_uncaptured(writer, "annotation")
+
+
+def encode_metadata(writer: "ScriptWriter", metadata: Mapping[Any, Any]) -> str:
+    entries = []
+    for key, value in metadata.items():
+        expression = writer.try_encode_value(value) or encode_uncaptured(writer, "metadata")
+        entries.append(f"{writer.encode_value(key)}: {expression}")
+    return f"{{{', '.join(entries)}}}"
 
 
 def declare_class(writer: "ScriptWriter", cls: Any) -> tuple[str, list[str]]:
@@ -123,9 +136,9 @@ def declare_class(writer: "ScriptWriter", cls: Any) -> tuple[str, list[str]]:
         if field._field_type is not dataclasses._FIELD_CLASSVAR:  # type: ignore[attr-defined]
             options = {key: getattr(field, key) for key in FIELD_OPTIONS}
             options = {k: item for k, item in options.items() if type(item) is not MISSING_TYPE}
-            options |= {"metadata": dict(field.metadata)} if field.metadata else {}
             factory = writer.encode_value(functools.partial(dataclasses.field, **options))
-            writer.statements.append(f"{variable}.{name} = {factory}()")
+            metadata = encode_metadata(writer, field.metadata)
+            writer.statements.append(f"{variable}.{name} = {factory}(metadata={metadata})")
             annotations[name] = object if field in dataclasses.fields(cls) else dataclasses.InitVar
     options = {name: getattr(cls.__dataclass_params__, name) for name in DATACLASS_OPTIONS}
     decorator = writer.encode_value(functools.partial(dataclasses.dataclass, **options))
@@ -199,7 +212,15 @@ def format_numba_type(item: Any) -> str:
         return f"{format_numba_type(item.dtype)}[:]"
     if isinstance(item, kinds.BaseTuple):
         return f"Tuple([{', '.join(map(format_numba_type, item))}])"
-    return str(item) if str(item).isidentifier() else type(item).__name__
+    if isinstance(item, kinds.Optional):
+        return f"optional({format_numba_type(item.type)})"
+    if isinstance(item, kinds.Omitted):
+        return "Omitted"
+    item = kinds.unliteral(item)
+    # Numba converts no value of another type, such as a list or a record.
+    return (
+        str(item) if isinstance(item, kinds.Boolean | kinds.NoneType | kinds.Number) else "pyobject"
+    )
 
 
 def describe_numba_function(value: Any) -> tuple[Any, ...] | None:

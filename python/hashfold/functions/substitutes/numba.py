@@ -18,6 +18,8 @@ prange = range
 active_functions: list[Any] = []
 # A value of these types in a signature needs no conversion.
 UNCONVERTED_NAMES = ("none", "Omitted", "string", "unicode_type", "void")
+# These types need none either, and match any value but a number or an array of numbers.
+OBJECT_PATTERN = re.compile(r"(Dict|Function|List)Type|List|NPDatetime|NPTimedelta|pyobject|Set")
 SCALAR_PATTERN = re.compile(r"bool|(complex|float|u?int)\d+|u?intc|[cfiu]\d+|b1|double")
 SCALAR_ALIASES = {"boolean": "bool", "bool_": "bool", "int_": "int64", "intp": "int64"}
 
@@ -99,7 +101,11 @@ def parse_type(node: ast.expr) -> Any:
             return None
         case ast.Name(name) if SCALAR_PATTERN.fullmatch(name := SCALAR_ALIASES.get(name, name)):
             return np.dtype(name)
-        case ast.Subscript(element):
+        case ast.Name(name) | ast.Call(ast.Name(name)) if OBJECT_PATTERN.fullmatch(name):
+            return np.dtype(object)
+        case ast.Call(ast.Name("optional" | "Optional"), [item]):
+            return parse_type(item)
+        case ast.Subscript(element) | ast.Call(ast.Name("Array"), [element, *_]):
             return [parse_type(element)]
         case ast.Call(ast.Name("Tuple"), [ast.List(items) | ast.Tuple(items)]):
             return tuple(map(parse_type, items))
@@ -119,11 +125,18 @@ def parse_signature(text: str) -> tuple[Any, tuple[Any, ...]]:
 
 def rate_conversion(value: Any, expected: Any) -> int:
     """In Numba's order: 0 if exact, then a promotion, a safe and an unsafe cast, and no match."""
-    if isinstance(expected, tuple):
-        return max(map(rate_conversion, value, expected), default=0)
     if expected is None:
         return 0
-    actual = np.asarray(value).dtype
+    if isinstance(expected, tuple):
+        is_tuple = isinstance(value, tuple)
+        return max(map(rate_conversion, value, expected), default=0) if is_tuple else 4
+    has_dtype = isinstance(value, complex | float | int | np.generic | np.ndarray)
+    actual = np.asarray(value).dtype if has_dtype else np.dtype(object)
+    is_numeric = actual.kind in "biufc"
+    if isinstance(expected, np.dtype) and expected.kind == "O":
+        return 4 if is_numeric else 0
+    if not is_numeric:
+        return 4
     if isinstance(expected, list) or np.ndim(value) > 0:
         return (
             0 if np.ndim(value) > 0 and isinstance(expected, list) and [actual] == expected else 4
@@ -134,10 +147,13 @@ def rate_conversion(value: Any, expected: Any) -> int:
 
 
 def convert_value(value: Any, expected: Any) -> Any:
-    """Numba converts no array."""
+    """Numba converts no array or object, nor the `None` of an optional type."""
+    if value is None:
+        return None
     if isinstance(expected, tuple):
-        return tuple(map(convert_value, value, expected))
-    return np.asarray(value).astype(expected)[()] if isinstance(expected, np.dtype) else value
+        return getattr(value, "_make", tuple)(map(convert_value, value, expected))
+    is_scalar = isinstance(expected, np.dtype) and expected.kind != "O"
+    return np.asarray(value).astype(expected)[()] if is_scalar else value
 
 
 def apply_signatures(function: Function, texts: Sequence[str]) -> Function:
