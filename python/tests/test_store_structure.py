@@ -19,6 +19,7 @@ from test_output_encodings import ENGINES, load_output, open_values, write_outpu
 
 pytestmark = [pytest.mark.usefixtures("cluster"), pytest.mark.filterwarnings("ignore")]
 expect_refusal = functools.partial(pytest.raises, hashfold.InvalidInputError)
+FIRST: dict[str, Any] = {"region": {"x": slice(0, 1)}}
 TIMES = xr.date_range("2000-01-01", periods=2, unit="ns").values
 
 
@@ -153,7 +154,7 @@ def test_refused_deferred_write_changes_no_store_object(data: xr.Dataset, is_ses
 
 
 @pytest.mark.parametrize("has_result", [False, True])
-@pytest.mark.parametrize("options", [{"append_dim": "x"}, {"region": {"x": slice(0, 1)}}])
+@pytest.mark.parametrize("options", [{"append_dim": "x"}, FIRST, FIRST | {"mode": "a-"}])
 def test_lost_chunk_is_replaced_only_whole(
     data: xr.Dataset, path: Path, options: Any, has_result: bool
 ) -> None:
@@ -174,6 +175,7 @@ def test_lost_chunk_is_replaced_only_whole(
     ("dims", "labels", "other_labels"),
     [
         ("x", [0.5, 1000], [5, 1000.0]),
+        ("x", np.array([0, 20], "M8[us]"), np.array([60, 80], "M8[us]")),
         ("x", np.array(["1990-01", "2090-01"], "M8[s]"), np.array(["1990-07", "2090-07"], "M8[s]")),
         (("y",), np.array([10, 20, 1e20], "f4"), np.array([-50, 20, 1e20], "f4")),
     ],
@@ -194,6 +196,24 @@ def test_zeros_keep_their_labels(data: xr.Dataset, path: Path, options: Any) -> 
     xr.Dataset(variables, {"station": ("x", ["A", "B"])}).to_zarr(path)
     other = data.assign_coords(station=("x", ["X", "Y"]))
     check_refusal(path, "'frost_days'", lambda: other.to_zarr(path, **options))
+
+
+def test_written_label_0_is_no_template(data: xr.Dataset, path: Path) -> None:
+    data.assign(count=("x", [0, 0])).assign_coords(lead=("x", [0, 6])).to_zarr(path)
+    other = data.isel(x=[0]).assign_coords(lead=("x", [24]))
+    check_refusal(path, "'count'", lambda: other.to_zarr(path, **FIRST))
+
+
+@pytest.mark.parametrize("has_result", [False, True])
+@pytest.mark.parametrize("writes_empty", [None, False])
+@pytest.mark.parametrize("options", [{"append_dim": "x"}, FIRST])
+def test_omitted_chunk_is_not_lost(
+    data: xr.Dataset, path: Path, options: Any, writes_empty: Any, has_result: bool
+) -> None:
+    (data * np.nan).to_zarr(path, encoding={"tas": {"chunks": 30}})
+    part = data.isel(x=[0]) * np.nan if has_result else xr.Dataset({"tas": ("x", [np.nan])})
+    part.to_zarr(path, write_empty_chunks=writes_empty, **options)
+    assert np.isnan(hashfold.open_dataset(path).tas.values).all()
 
 
 def test_projection_of_another_name_labels_only_its_values(data: xr.Dataset, path: Path) -> None:

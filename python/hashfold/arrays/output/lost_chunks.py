@@ -9,7 +9,9 @@ import xarray as xr
 
 from hashfold.arrays.compat.zarr_event_loop import collect_aiterator, sync
 from hashfold.arrays.input.icechunk_session import is_icechunk_store
-from hashfold.arrays.output.staged_store import is_manifest, read_bytes
+from hashfold.arrays.input.zarr_store import MANIFEST_NAME
+from hashfold.arrays.output.staged_store import StagedStore, is_manifest, read_bytes
+from hashfold.arrays.planning.results import COMPUTATION_ATTRIBUTE
 from hashfold.errors import UnsupportedFormatError
 
 # The start and the stop of each axis.
@@ -55,15 +57,31 @@ def intersect_boxes(first: Box, second: Box) -> Box | None:
 
 
 def list_written_regions(array: Any) -> list[Box]:
+    # A listing can take long, so xarray's own writes to other programs' arrays make none.
+    if is_icechunk_store(array.store) or not (
+        isinstance(array.store, StagedStore)
+        or COMPUTATION_ATTRIBUTE in array.attrs
+        or sync((array.store_path / MANIFEST_NAME).exists())
+    ):
+        return []
     names = filter(is_manifest, collect_aiterator(array.store.list_dir(array.path)))
     manifests = filter(None, (read_bytes(array.store, f"{array.path}/{name}") for name in names))
     return [region for item in manifests for region in json.loads(item)["written_regions"]]
 
 
+def touches_listed_chunk(store: Any, array: Any, variable: xr.Variable) -> bool:
+    """The arguments are those of `find_written_box`."""
+    if variable.ndim != array.ndim:
+        return False
+    axes = zip(find_written_box(store, array, variable), array.shards or array.chunks, strict=True)
+    chunks = [(start - start % step, stop + -stop % step) for (start, stop), step in axes]
+    return any(intersect_boxes(chunks, item) is not None for item in list_written_regions(array))
+
+
 def check_lost_chunks(store: Any, array: Any, variable: xr.Variable) -> None:
     """The arguments are those of `find_written_box`."""
-    # Icechunk has no manifests, and xarray refuses another number of dimensions.
-    if is_icechunk_store(array.store) or variable.ndim != array.ndim:
+    # xarray refuses it.
+    if variable.ndim != array.ndim:
         return
     written = find_written_box(store, array, variable)
     chunks = list(iterate_shared_chunks(array, written))

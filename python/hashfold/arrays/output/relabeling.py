@@ -16,6 +16,7 @@ from hashfold.arrays.input.conventions import PACKING_ATTRIBUTES
 from hashfold.arrays.output.appending import list_coordinate_names
 from hashfold.arrays.output.encodings import apply_encoding, create_time_coder, get_calendar
 from hashfold.arrays.output.groups import StoredGroup
+from hashfold.arrays.output.lost_chunks import intersect_boxes, list_written_regions
 from hashfold.arrays.output.references import (
     REFERENCE_ATTRIBUTES,
     find_reference,
@@ -88,8 +89,11 @@ def are_labels_close(stored: xr.Variable, new: xr.Variable, is_index: bool) -> b
 
 def are_times_close(stored: xr.Variable, new: xr.Variable) -> bool:
     """Floating-point times decode with errors that depend on their dtype and reference date."""
-    errors = np.abs(subtract_times(np.ravel(new.values), np.ravel(stored.values)))
-    return bool((errors <= MAX_TIME_ROUNDING / MICROSECOND).all()) or (
+    times = np.ravel(stored.values)
+    errors = np.abs(subtract_times(np.ravel(new.values), times))
+    steps = np.abs(subtract_times(times[1:], times[:-1]))
+    tolerance = (steps / 4).min(where=steps > 0, initial=MAX_TIME_ROUNDING / MICROSECOND)
+    return bool((errors <= tolerance).all()) or (
         np.dtype(new.encoding.get("dtype")).kind == "f"
         and new.equals(apply_encoding(stored, new.encoding))
     )
@@ -155,12 +159,19 @@ class LabelCheck:
     # Coordinates of `variables` that xarray does not write.
     omitted_indexes: Mapping[Hashable, xr.Variable] = field(default_factory=dict)
 
+    def _is_listed(self, name: Hashable) -> bool:
+        """Whether a manifest lists a part of the Zarr array `name` in the region as written."""
+        array, dims = self.group.store.members[name], self.group.variables[name].dims
+        axes = zip(dims, array.shape, strict=True)
+        box = [self.region.get(dim, slice(None)).indices(length)[:2] for dim, length in axes]
+        return any(intersect_boxes(box, item) is not None for item in list_written_regions(array))
+
     def _list_kept_variables(self, label_name: Hashable, is_index: bool) -> list[str]:
         """Those that have the coordinate `label_name`, and values that the write leaves."""
         groups = self.group.iterate_inheriting_groups(label_name) if is_index else [self.group]
         # Zeros are values, unless their labels are unwritten too, as in a template.
-        has_labels = label_name not in self.group.variables or self.group.has_values(
-            label_name, self.region
+        has_labels = label_name not in self.group.variables or (
+            self.group.has_values(label_name, self.region) or self._is_listed(label_name)
         )
         return [
             str(path.relative_to(self.group.path))

@@ -9,7 +9,7 @@ from xarray.backends.common import ArrayWriter
 
 from hashfold.arrays.compat.xarray_hooks import Original, install_hook, is_lazy
 from hashfold.arrays.output import zarr_output
-from hashfold.arrays.output.lost_chunks import check_lost_chunks
+from hashfold.arrays.output.lost_chunks import check_lost_chunks, touches_listed_chunk
 from hashfold.arrays.output.staged_store import format_encoding
 from hashfold.arrays.output.value_hooks import update_stored_attributes
 from hashfold.arrays.planning.results import (
@@ -36,17 +36,18 @@ def choose_encodings(writer: zarr_output.ZarrWriter, store: Any, variables: Any)
 
 
 def keep_manifests_valid(store: Any, variables: Any, existing: Mapping[str, Any]) -> None:
-    """For xarray's own write. A chunk that a manifest lists counts as lost if Zarr omits it."""
-    listed_arrays = {
-        name: existing[name]
-        for name, variable in variables.items()
-        if name in existing and store._append_dim not in variable.dims
-        if COMPUTATION_ATTRIBUTE in existing[name].attrs or zarr_output.has_manifest(existing[name])
-    }
-    if listed_arrays and store._write_empty is None:
-        store._write_empty = True
-    for name, array in listed_arrays.items():
-        if not store._write_empty and array.shape == variables[name].shape:
+    """A chunk that a manifest lists counts as lost if Zarr omits it."""
+    for name in existing.keys() & variables.keys():
+        array, variable = existing[name], variables[name]
+        if store._mode == "a-" and store._append_dim not in (None, *variable.dims):
+            continue
+        check_lost_chunks(store, array, variable)
+        writes_empty = variable.encoding.get("write_empty_chunks", store._write_empty)
+        if writes_empty or not touches_listed_chunk(store, array, variable):
+            continue
+        if writes_empty is None:
+            store._write_empty = True
+        else:
             zarr_output.remove_manifests(array)
 
 
@@ -67,9 +68,7 @@ def write_zarr_variables(
         for name, variable in variables.items()
         if name in existing and COMPUTATION_ATTRIBUTE in {*existing[name].attrs, *variable.attrs}
     ]
-    for name in existing.keys() & variables.keys():
-        if store._mode != "a-" or store._append_dim in variables[name].dims:
-            check_lost_chunks(store, existing[name], variables[name])
+    keep_manifests_valid(store, variables, existing)
     if writer is not None:
         writer.writes_region = store._write_region is not None
         writer.store.encodings |= {
@@ -88,8 +87,6 @@ def write_zarr_variables(
             for name in variables.keys() - set(check_encoding_set):
                 remove_format_2_codecs(variables[name])
         choose_encodings(writer, store, variables)
-    else:
-        keep_manifests_valid(store, variables, existing)
     lazy_variables = {name: item for name, item in variables.items() if is_lazy(item)}
     original(
         store,

@@ -28,7 +28,6 @@ from hashfold.arrays.compat.zarr_event_loop import collect_aiterator, sync
 from hashfold.arrays.expressions import blocks
 from hashfold.arrays.expressions.nodes import Expression, Reduction, Tiled
 from hashfold.arrays.expressions.rechunking import set_boundaries
-from hashfold.arrays.input.icechunk_session import is_icechunk_store
 from hashfold.arrays.input.zarr_store import MANIFEST_NAME
 from hashfold.arrays.output.enclosing_store import split_store_path
 from hashfold.arrays.output.groups import open_zarr_group
@@ -89,14 +88,8 @@ def record_region(target: Any, start: list[int], shape: tuple[int, ...], is_shar
     write_json(path, {"written_regions": [*regions, region]})
 
 
-def has_manifest(target: Any) -> bool:
-    """Icechunk refuses a key that Zarr does not define."""
-    path = target.store_path / MANIFEST_NAME
-    return not is_icechunk_store(target.store) and bool(sync(path.exists()))
-
-
 def remove_manifests(target: Any) -> None:
-    """For a write of the whole array that may omit chunks, which would then count as lost."""
+    """For a write that may omit chunks, which would then count as lost."""
     for name in filter(is_manifest, collect_aiterator(target.store.list_dir(target.path))):
         sync((target.store_path / name).delete())
 
