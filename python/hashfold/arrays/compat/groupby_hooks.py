@@ -251,11 +251,13 @@ def reduce_groups(
 
 
 @install_hook("_first_or_last", groupby.GroupBy)
-def select_first_or_last(original: Original, groups: Any, /, op: str, *args: Any) -> Any:
+def select_first_or_last(
+    original: Original, groups: Any, /, op: str, *args: Any, **options: Any
+) -> Any:
     """Lazy labels list no members, from which xarray would conclude that each group has one."""
     if is_lazy(groups.encoded.codes):
         refuse_operation(f"{op} of the groups of a lazy array", "Compute the labels. ")
-    return original(groups, op, *args)
+    return original(groups, op, *args, **options)
 
 
 @install_hook("quantile", groupby.GroupBy)
