@@ -36,10 +36,9 @@ The independent tests saw these once, or found them by reading. Each needs a scr
   nothing. Confirming each segment on its own would end both.
 - A release whose evaluation no other job has loads every retained description (`reassign_evaluations`).
 - With two of five nodes drained, the removal of a dead third is refused.
-- `ok-to-stop` keeps refusing if two holders of one object are full, since the first substitute's copy counts as misplaced.
 - No budget covers a worker's queues for other coordinators' graphs, large awaits of several tenants or levels of a recursion, or
   the descriptions that retention and reviews decode ([details](../bugs/admitted-graph-exceeds-node-memory.md)).
-- The control log can fill a disk's reserve. A job whose step records fit on no three nodes has no `waiting_for`.
+- A job whose step records fit on no three nodes has no `waiting_for`.
 - The client of `e766293` reports `wait` against newer nodes as `unavailable`, instead of asking for an upgrade.
 - In a user's function, `np.concatenate` is not the `func` that `__array_function__` receives, so a duck array that compares them raises
   `TypeError`. `np.arange` as a class attribute binds `self`, and `np.ndarray.take` cannot be pickled.

@@ -82,10 +82,15 @@ impl FragmentStore {
     }
 
     /// Returns whether `object` is a fragment, and is now synced.
-    pub async fn insert_fragment(&self, object: Object, renewed_at_ms: u64) -> Result<bool> {
+    pub async fn insert_fragment(
+        &self,
+        object: Object,
+        renewed_at_ms: u64,
+        may_use_reserve: bool,
+    ) -> Result<bool> {
         let Some(fragment) = Fragment::parse(object.bytes()) else { return Ok(false) };
         let _insertion = self.get_insertion_lock(&fragment.layout.pack).read().await;
-        self.write_fragment(fragment, object, renewed_at_ms).await
+        self.write_fragment(fragment, object, renewed_at_ms, may_use_reserve).await
     }
 
     /// Keeps any other fragment of the pack instead, because a coverage may count on that one.
@@ -100,7 +105,7 @@ impl FragmentStore {
         if self.find_record(&pack)?.is_some_and(|old| self.objects.is_durable(&old.hash)) {
             return Ok(false);
         }
-        self.write_fragment(fragment, object, renewed_at_ms).await
+        self.write_fragment(fragment, object, renewed_at_ms, false).await
     }
 
     async fn write_fragment(
@@ -108,6 +113,7 @@ impl FragmentStore {
         Fragment { layout, index, .. }: Fragment,
         object: Object,
         renewed_at_ms: u64,
+        may_use_reserve: bool,
     ) -> Result<bool> {
         let (hash, mut replaced_hash) = (object.handle().hash, None);
         self.table.update_batch(&[layout.pack], |_, value| {
@@ -120,7 +126,13 @@ impl FragmentStore {
         if let Some(hash) = replaced_hash {
             self.objects.remove_objects(&[hash])?;
         }
-        tokio::try_join!(biased; self.objects.insert_durable(vec![(object, 0)]), self.table.sync())?;
+        let insertion = async {
+            match may_use_reserve {
+                true => self.objects.insert_durable_in_reserve(object, 0).await,
+                false => self.objects.insert_durable(vec![(object, 0)]).await,
+            }
+        };
+        tokio::try_join!(biased; insertion, self.table.sync())?;
         Ok(true)
     }
 

@@ -28,6 +28,7 @@ mod restore;
 mod scrub;
 mod state;
 mod transfer;
+mod virtual_copies;
 
 pub use background::PauseGuard;
 pub use deferral::PackingEstimate;
@@ -278,8 +279,7 @@ impl Archive {
     /// Whether an unfinished job should replace `coverage`, which would soon keep every later pack
     /// from expiring.
     pub fn needs_renewal(&self, coverage: &Coverage) -> bool {
-        let margin_ms = self.state.get_retention_ms() / 4;
-        coverage.get_max_pack_horizon_ms() < self.state.control.get_pack_horizon_ms() + margin_ms
+        self.state.expires_soon(coverage)
     }
 
     /// The size of the fragments on this node's disk.

@@ -285,12 +285,15 @@ impl State {
         pending_voters: Vec<DiskId>,
         options: PackingOptions,
     ) -> Result<Coverage> {
-        let Some(requirement) = self.find_pack_requirement(&voters, &pending_voters) else {
+        let Some(mut requirement) = self.find_pack_requirement(&voters, &pending_voters) else {
             if options.is_deferrable {
                 self.check_verification_cost(&roots, voters.len()).await?;
             }
             return self.cover_with_replicas(tenant, roots, &voters).await;
         };
+        requirement.blocks_promotion =
+            pending_voters.iter().any(|d| voters.binary_search(d).is_err())
+                && options.job.is_some_and(|job| self.control.list_blocking_jobs().contains(&job));
         let mut receipt = self.pack_closures(tenant, &requirement, roots, options).await?;
         let mut manifest = Manifest::Listings(std::mem::take(&mut receipt.listings)).encode();
         if manifest.len() > MAX_INLINE_MANIFEST_BYTES {

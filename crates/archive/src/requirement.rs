@@ -26,6 +26,8 @@ pub struct Requirement {
     pub disks: Vec<DiskId>,
     /// Every majority of the voters includes at least this many of `disks`.
     pub max_required_count: usize,
+    /// New voters wait for these packs, whose fragments may therefore use half of a disk's reserve.
+    pub blocks_promotion: bool,
 }
 
 impl Requirement {
@@ -44,7 +46,7 @@ impl Requirement {
             listed.count().saturating_sub(voters.len().saturating_sub(1) / 2)
         };
         let max_required_count = count_in_majority(voters).min(count_in_majority(pending_voters));
-        Self { disks, max_required_count }
+        Self { disks, max_required_count, blocks_promotion: false }
     }
 
     pub fn get_required_count(&self, pack: &PackStatus) -> usize {
@@ -115,7 +117,11 @@ mod tests {
     fn the_coding_library_supports_every_pack_of_up_to_50000_voters() {
         for voter_count in (7..200).chain([1000, 3000, 32_768, 50_000]) {
             let disks = (0..voter_count as u32).map(|node| (node, 0)).collect();
-            let requirement = Requirement { disks, max_required_count: voter_count / 2 + 1 };
+            let requirement = Requirement {
+                disks,
+                max_required_count: voter_count / 2 + 1,
+                blocks_promotion: false,
+            };
             for target_count in 0..=voter_count {
                 let is_supported =
                     requirement.choose_data_count(target_count).is_none_or(|count| {

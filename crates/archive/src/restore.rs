@@ -10,7 +10,7 @@ use crate::reading::verify_piece;
 use crate::{ArchiveError, Result, state::State};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use hashfold_model::{Coverage, Handle, Hash, Kind, Map, Set};
+use hashfold_model::{Coverage, Handle, Hash, Kind, Map, Object, Position, Set};
 use hashfold_replication::{ExpectedBlob, FencingToken, StoreError};
 use hashfold_transport::{Lane, Rpc};
 use parking_lot::Mutex;
@@ -46,6 +46,8 @@ pub struct RestorationCounts {
 
 pub struct Restorer {
     decode_permits: Semaphore,
+    /// For virtual copies, which a restoration that holds one of `decode_permits` may read.
+    pub load_permits: Semaphore,
     /// Each is held while its pack is decoded, and tells whether a restoration has preceded.
     pack_locks: Mutex<Map<Hash, Arc<tokio::sync::Mutex<bool>>>>,
     /// The last packed manifest, since a job restores in several calls.
@@ -58,6 +60,7 @@ impl Default for Restorer {
         let (pack_locks, manifest, counts) = Default::default();
         Self {
             decode_permits: Semaphore::new(CONCURRENT_DECODE_COUNT),
+            load_permits: Semaphore::new(CONCURRENT_DECODE_COUNT),
             pack_locks,
             manifest,
             counts,
@@ -99,18 +102,23 @@ pub struct PackGroup {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-struct RestoreObjects(FencingToken, PackGroup);
+struct RestoreObjects {
+    token: FencingToken,
+    group: PackGroup,
+    /// Objects get only virtual copies unless their replicas leave space for jobs.
+    needs_headroom: bool,
+}
 
 impl Rpc for RestoreObjects {
     const METHOD: u16 = 320;
     const LANE: Lane = Lane::Small;
-    /// The objects that were in the packs, and are stored.
+    /// The objects that were in the packs, and are readable.
     type Reply = Result<Vec<Handle>>;
 }
 
 pub fn register_handlers(state: &Arc<State>) {
-    state.register_relayed(|state, RestoreObjects(token, group)| async move {
-        state.restore_group(token, group).await
+    state.register_relayed(|state, request: RestoreObjects| async move {
+        state.restore_group(request).await
     });
 }
 
@@ -118,9 +126,8 @@ pub fn list_blob_hashes<'a>(handles: impl Iterator<Item = &'a Handle>) -> Vec<Ha
     handles.filter(|handle| handle.kind == Kind::Blob).map(|handle| handle.hash).collect()
 }
 
-fn convert_store_error(error: StoreError) -> ArchiveError {
-    tracing::warn!(%error, "cannot store restored objects");
-    ArchiveError::Unavailable
+fn is_stored<T>(result: std::result::Result<T, StoreError>) -> bool {
+    result.inspect_err(|error| tracing::warn!(%error, "cannot store restored objects")).is_ok()
 }
 
 impl State {
@@ -210,8 +217,9 @@ impl State {
         let groups = self.group_covered_objects(coverage, &hashes).await?;
         let (pack_count, started_at) = (groups.len(), Instant::now());
         let window = REQUESTS_PER_NODE * self.list_available_nodes().len().max(1);
+        let needs_headroom = pack_count > 0 && self.needs_headroom(coverage);
         let mut calls = stream::iter(groups)
-            .map(|group| self.delegate_restoration(RestoreObjects(token, group)))
+            .map(|group| self.delegate_restoration(RestoreObjects { token, group, needs_headroom }))
             .buffer_unordered(window);
         let (mut restored_hashes, mut failed_count) = (Set::default(), 0);
         // After a window of failures, the remaining packs would fail too.
@@ -241,7 +249,7 @@ impl State {
         for attempt in 1..=ATTEMPT_COUNT {
             let mut nodes = self.list_available_nodes();
             nodes.retain(|node| !failed_nodes.contains(node) && attempt < ATTEMPT_COUNT);
-            let node = select_node(&request.1.packs[0], nodes.into_iter());
+            let node = select_node(&request.group.packs[0], nodes.into_iter());
             let node = node.unwrap_or(self.transport.get_local_index());
             match self.call_nodes([(node, request.clone())], RESTORE_TIMEOUT).await.pop() {
                 Some(Some(Ok(handles))) => return Ok(handles),
@@ -276,11 +284,8 @@ impl State {
     }
 
     /// Restores the objects of `group` that no earlier request has restored.
-    async fn restore_group(
-        &self,
-        token: FencingToken,
-        mut group: PackGroup,
-    ) -> Result<Vec<Handle>> {
+    async fn restore_group(self: &Arc<Self>, request: RestoreObjects) -> Result<Vec<Handle>> {
+        let RestoreObjects { token, mut group, needs_headroom } = request;
         let lock = self.restorer.open_pack_lock(group.packs[0]);
         let (mut was_decoded, mut handles) = (lock.lock().await, Vec::new());
         if *was_decoded {
@@ -293,8 +298,8 @@ impl State {
             // A failure may leave an object with too few copies, which must not count as restored.
             *was_decoded = false;
             let restored = match group.packs[..] {
-                [pack] => self.restore_whole_objects(token, pack, &group.objects).await?,
-                _ => Vec::from_iter(self.restore_split_blob(token, &group).await?),
+                [_] => self.restore_whole_objects(token, &group, needs_headroom).await?,
+                _ => Vec::from_iter(self.restore_split_blob(token, &group, needs_headroom).await?),
             };
             *was_decoded = true;
             self.restorer.counts.lock().restored_object_count += restored.len() as u64;
@@ -303,42 +308,57 @@ impl State {
         Ok(handles)
     }
 
-    /// Every object is verified against its hash before it is stored.
-    async fn restore_whole_objects(
+    /// Every object is verified against its hash.
+    pub async fn decode_objects(
         &self,
-        token: FencingToken,
         pack: Hash,
         requested: &BTreeMap<Hash, PackedObject>,
-    ) -> Result<Vec<Handle>> {
+    ) -> Result<Vec<(Object, Position)>> {
         let extents = requested.iter().map(|(hash, object)| Some((*hash, object.extent.clone()?)));
-        let objects = if let Some(extents) = extents.collect() {
-            self.read_objects(pack, extents).await?
+        if let Some(extents) = extents.collect() {
+            self.read_objects(pack, extents).await
         } else {
             let mut pieces = self.read_pieces(pack).await?;
             pieces.retain(|piece| requested.contains_key(&piece.handle.hash));
             let verify_all =
                 move || pieces.into_iter().map(verify_piece).collect::<Option<Vec<_>>>();
-            self.tasks.run_blocking(verify_all).await.ok_or(ArchiveError::Unavailable)?
-        };
+            self.tasks.run_blocking(verify_all).await.ok_or(ArchiveError::Unavailable)
+        }
+    }
+
+    async fn restore_whole_objects(
+        self: &Arc<Self>,
+        token: FencingToken,
+        group: &PackGroup,
+        needs_headroom: bool,
+    ) -> Result<Vec<Handle>> {
+        let objects = self.decode_objects(group.packs[0], &group.objects).await?;
+        let size_bytes = objects.iter().map(|(object, _)| object.bytes().len() as u64).sum();
+        let may_store = !needs_headroom || self.has_headroom(size_bytes);
         let handles = objects.iter().map(|(object, _)| object.handle()).collect();
         let (uploads, others) = (objects.into_iter())
-            .partition(|(object, _)| requested[&object.handle().hash].may_be_upload);
-        let store_objects = |may_be_upload, objects: Vec<_>| async move {
+            .partition(|(object, _)| group.objects[&object.handle().hash].may_be_upload);
+        let store_objects = |may_be_upload, objects: Vec<(Object, Position)>| async move {
             if objects.is_empty() {
                 return Ok(());
             }
             let grant = token.create_restoration_grant(may_be_upload);
-            self.replication.restore_objects(&grant, objects).await
+            let handles = objects.iter().map(|(object, at)| (object.handle(), *at)).collect();
+            if may_store && is_stored(self.replication.restore_objects(&grant, objects).await) {
+                return Ok(());
+            }
+            self.add_virtual_copies(&grant, group, handles).await
         };
         let result = store_objects(true, uploads).await.and(store_objects(false, others).await);
-        result.map(|()| handles).map_err(convert_store_error)
+        result.map(|()| handles)
     }
 
     /// Restores the one blob that fills the packs of `group`. Storing it verifies its hash.
     async fn restore_split_blob(
-        &self,
+        self: &Arc<Self>,
         token: FencingToken,
         group: &PackGroup,
+        needs_headroom: bool,
     ) -> Result<Option<Handle>> {
         let first = self.read_pieces(group.packs[0]).await?.pop();
         let Some(first) = first.filter(|piece| group.objects.contains_key(&piece.handle.hash))
@@ -351,17 +371,26 @@ impl State {
         let expected = ExpectedBlob { hash: Some(hash), size_bytes: Some(size) };
         let grant = token.create_restoration_grant(group.objects[&hash].may_be_upload);
         let grants = self.replication.select_restoration_grants(&grant, &[hash]).await;
-        let result =
-            self.replication.store_stream(&grants[0], first.position, expected, body).await;
-        for pack in group.packs.iter().filter(|_| result.is_err()) {
+        let result = match !needs_headroom || self.has_headroom(size) {
+            true => self.replication.store_stream(&grants[0], first.position, expected, body).await,
+            false => Err(StoreError::Unavailable),
+        };
+        let Err(error) = result else { return Ok(Some(first.handle)) };
+        for pack in &group.packs {
             if self.is_pack_lost(*pack).await {
                 return Err(ArchiveError::Lost);
             }
         }
-        result.map(Some).map_err(convert_store_error)
+        // A virtual copy would have the same unreadable part.
+        if !matches!(error, StoreError::Unavailable) {
+            tracing::warn!(%error, %hash, "cannot decode a blob from its packs");
+            return Err(ArchiveError::Unavailable);
+        }
+        self.add_virtual_copies(&grant, group, vec![(first.handle, first.position)]).await?;
+        Ok(Some(first.handle))
     }
 
-    async fn read_blob_range(&self, pack: Hash) -> std::io::Result<Bytes> {
+    pub async fn read_blob_range(&self, pack: Hash) -> std::io::Result<Bytes> {
         let mut pieces = self.read_pieces(pack).await.map_err(std::io::Error::other)?;
         Ok(pieces.pop().map(|piece| piece.bytes).unwrap_or_default())
     }

@@ -143,7 +143,7 @@ impl State {
     async fn restore_record(&self, hash: Hash) -> Result<()> {
         let objects = self.fragments.objects.clone();
         if let Some(object) = self.tasks.run_blocking(move || objects.read_object(&hash)).await? {
-            self.fragments.insert_fragment(object, self.get_renewal_time_ms()).await?;
+            self.fragments.insert_fragment(object, self.get_renewal_time_ms(), false).await?;
         }
         Ok(())
     }
@@ -167,7 +167,9 @@ impl State {
         let object = self.tasks.run_blocking(encode).await;
         let object = object.filter(|object| object.handle().hash == record.hash);
         let object = object.ok_or(RepairFailure::Undecodable)?;
-        if let Err(error) = self.fragments.insert_fragment(object, record.renewed_at_ms).await {
+        if let Err(error) =
+            self.fragments.insert_fragment(object, record.renewed_at_ms, false).await
+        {
             tracing::warn!(%error, %pack, "cannot store a rebuilt fragment");
             return Err(RepairFailure::Storage);
         }

@@ -50,6 +50,7 @@ struct StoreFragment {
     renewed_at_ms: u64,
     /// The sender is not the packer, and replaces a fragment that a lost disk held.
     is_rebuilt: bool,
+    may_use_reserve: bool,
 }
 
 impl Rpc for StoreFragment {
@@ -85,7 +86,12 @@ async fn handle_store(state: Arc<State>, request: StoreFragment) -> bool {
     let Some(object) = request.fragment.verify() else { return false };
     let result = match request.is_rebuilt {
         true => state.fragments.insert_rebuilt_fragment(object, request.renewed_at_ms).await,
-        false => state.fragments.insert_fragment(object, request.renewed_at_ms).await,
+        false => {
+            state
+                .fragments
+                .insert_fragment(object, request.renewed_at_ms, request.may_use_reserve)
+                .await
+        }
     };
     result.map_err(ArchiveError::from) == Ok(true)
 }
@@ -153,6 +159,7 @@ impl State {
             fragment: HashedBytes::new(&object),
             renewed_at_ms,
             is_rebuilt: false,
+            may_use_reserve: requirement.blocks_promotion,
         };
         let mut unsent: BTreeMap<DiskId, StoreFragment> =
             status.holders.drain(..).zip(fragments.into_iter().map(create_request)).collect();
@@ -206,6 +213,7 @@ impl State {
                     fragment: HashedBytes::new(object),
                     renewed_at_ms,
                     is_rebuilt: true,
+                    may_use_reserve: false,
                 },
             )
         });

@@ -5,6 +5,7 @@ use crate::entry::flatten_command;
 use crate::join::Joiner;
 use crate::lifecycle::{Lifecycle, Supervisor};
 use crate::log_file::{LogContents, LogFile};
+use crate::log_space::adds_tenant_state;
 use crate::options::REQUEST_TIMEOUT;
 use crate::options::Tuning;
 use crate::record::{
@@ -72,7 +73,7 @@ impl Control {
         tasks: Tasks,
     ) -> Result<Self, ControlError> {
         let (local_index, wakeup) = (transport.get_local_index(), Arc::new(Notify::new()));
-        let (store_tasks, on_damage) = (tasks.clone(), wakeup.clone());
+        let (store_tasks, on_damage, measured_disk) = (tasks.clone(), wakeup.clone(), disk.clone());
         let open_files = move || {
             let (log_file, mut contents) = LogFile::open(disk.clone(), local_index, &store_tasks)?;
             let table = LocalTable::open(disk, store_tasks, on_damage)?;
@@ -116,6 +117,7 @@ impl Control {
         tasks.spawn(control.clone().maintain_descriptor(options.descriptor.clone()));
         tasks.spawn(control.clone().report_unavailability());
         tasks.spawn(control.clone().log_restart());
+        tasks.spawn(control.clone().measure_local_space(measured_disk));
         let supervisor = Supervisor { shared, options, log_file, joiner, inputs };
         let span = tracing::info_span!("control", node = local_index);
         transport.get_urgent_tasks().spawn(supervisor.run_incarnations(contents).instrument(span));
@@ -227,10 +229,13 @@ impl Control {
     }
 
     async fn propose_whole(&self, command: Command) -> Result<Applied, ControlError> {
-        let command = wire::encode(&command);
+        let (adds_state, command) = (adds_tenant_state(&command), wire::encode(&command));
         if command.len() > MAX_COMMAND_BYTES {
             let reason = format!("size is {} bytes, limit is {MAX_COMMAND_BYTES}", command.len());
             return Err(Rejection::InvalidCommand(reason).into());
+        }
+        if adds_state {
+            self.check_log_space(command.len() as u64, false)?;
         }
         let (reply, result) = oneshot::channel();
         let exchange = async {

@@ -132,6 +132,7 @@ impl Driver {
             }
             self.consensus.set_table_complete(self.shared.table.is_complete());
             self.consensus.set_cut_off(self.shared.is_cut_off.load(Ordering::Relaxed));
+            self.consensus.set_local_space(*self.shared.local_space.lock());
             self.consensus.advance();
             self.send_packets();
             self.start_work();
@@ -262,6 +263,7 @@ impl Driver {
     fn publish_progress(&self) {
         let (consensus, shared) = (&self.consensus, &self.shared);
         let applied_index = consensus.get_state().position.index;
+        *shared.majority_space.lock() = consensus.get_majority_space();
         *shared.status.lock() = ControlStatus {
             leader: consensus.find_live_leader(),
             term: consensus.get_term(),

@@ -11,6 +11,12 @@ pub enum ControlError {
     Rejected(#[from] Rejection),
     #[error("control log storage failed: {0}")]
     Storage(String),
+    /// Nothing was proposed.
+    #[error(
+        "the disks are full: the control log has {available_bytes} bytes for this request, which \
+         needs {size_bytes}; release a job, delete a few large uploads, or add nodes"
+    )]
+    DisksFull { size_bytes: u64, available_bytes: u64 },
 }
 
 impl From<hashfold_store::Error> for ControlError {

@@ -24,6 +24,7 @@ mod hit_cache;
 mod join;
 mod lifecycle;
 mod log_file;
+mod log_space;
 mod lookup;
 mod migrations;
 mod moves;

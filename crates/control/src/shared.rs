@@ -3,6 +3,7 @@
 use crate::backup::{BackupState, CaptureSlot};
 use crate::consensus::BarrierProgress;
 use crate::lifecycle::Lifecycle;
+use crate::log_space::LogSpace;
 use crate::state::{Faults, State};
 use crate::suspension::SuspendDetector;
 use crate::table::LocalTable;
@@ -64,6 +65,9 @@ pub struct Shared {
     pub barrier: watch::Sender<BarrierProgress>,
     /// See [`crate::Control::set_cut_off`].
     pub is_cut_off: AtomicBool,
+    pub local_space: Mutex<Option<LogSpace>>,
+    /// As of the leader's last heartbeat.
+    pub majority_space: Mutex<Option<LogSpace>>,
     /// Tells the driver of a new ticket or a damaged table.
     pub wakeup: Arc<Notify>,
     pub lifecycle: Mutex<Lifecycle>,
@@ -98,6 +102,8 @@ impl Shared {
             barrier_ticket: AtomicU64::new(0),
             barrier: watch::Sender::default(),
             is_cut_off: AtomicBool::new(false),
+            local_space: Mutex::default(),
+            majority_space: Mutex::default(),
             wakeup,
             lifecycle: Mutex::default(),
         }

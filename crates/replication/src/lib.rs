@@ -28,7 +28,7 @@ pub use quorum::split_by_size;
 pub use records::TableId;
 pub use repair::{Availability, RepairTracker};
 pub use slow_nodes::SpeedMonitor;
-pub use transfer::TransferMeter;
+pub use transfer::{ObjectLoader, TransferMeter};
 pub use types::{
     Effort, ExpectedBlob, FaultReporter, GrantedObject, Health, LocateError, Missing, PersistError,
     PolicySource, QuotaError, ReadBarrier, ReplicationOptions, StoreError, Tombstones, Unavailable,

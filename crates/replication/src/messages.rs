@@ -36,7 +36,7 @@ declare_rpcs! {
     220: ReadObjects => Vec<Content>,
     222: FindObjects => Vec<u32>,
     230: RequestRepair => (),
-    231: FindCopies => Vec<bool>,
+    231: FindCopies => Vec<crate::Availability>,
 }
 
 /// Merges and syncs records. The reply lists only those that differ from the request afterwards.

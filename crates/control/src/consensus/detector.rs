@@ -6,6 +6,7 @@
 use super::message::HeartbeatReply;
 use super::router::Route;
 use crate::entry::Payload;
+use crate::log_space::LogSpace;
 use crate::options::Timeouts;
 use crate::state::{MemberState, Membership};
 use hashfold_model::{DiskId, NodeIndex, REPLICA_COUNT, Set};
@@ -48,6 +49,7 @@ struct Peer {
     stale_period_count: u32,
     is_current: bool,
     is_cut_off: bool,
+    space: Option<LogSpace>,
     applied_index: u64,
     durable_commit_index: u64,
     last_reply: ReplyContext,
@@ -160,6 +162,7 @@ impl FailureDetector {
         peer.unanswered_period_count = 0;
         peer.is_current = reply.is_current;
         peer.is_cut_off = reply.is_cut_off;
+        peer.space = reply.space;
         peer.applied_index = reply.applied_index;
         peer.durable_commit_index = reply.durable_commit_index;
         let round = reply.round.max(peer.last_reply.round);
@@ -193,6 +196,18 @@ impl FailureDetector {
         let base = f64::from(get_base_period_limit(timeouts));
         self.period_limit =
             (2.0 * self.longest_silence).clamp(base, MAX_TIMEOUT_FACTOR * base) as u32;
+    }
+
+    pub fn find_majority_space(
+        &self,
+        membership: &Membership,
+        local_space: Option<LogSpace>,
+    ) -> Option<LogSpace> {
+        local_space.or_else(|| self.peers.values().find_map(|peer| peer.space))?;
+        let voters = membership.members.iter().filter(|(_, m)| m.voting_incarnation.is_some());
+        let live_voters = voters.clone().filter(|(_, member)| member.is_up && !member.is_learner());
+        let get_space = |(node, _)| self.peers.get(node).map_or(local_space, |peer| peer.space);
+        LogSpace::select_for_majority(live_voters.map(get_space).collect(), voters.count())
     }
 
     /// A leader that cannot apply entries cannot change the membership either.

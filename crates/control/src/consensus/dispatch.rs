@@ -142,13 +142,15 @@ impl Consensus {
     }
 
     fn handle_heartbeat(&mut self, from: DiskId, heartbeat: Heartbeat) {
-        let Heartbeat { term, round, commit, compacted, propagated_index, grant } = heartbeat;
+        let Heartbeat { term, round, commit, compacted, propagated_index, grant, majority_space } =
+            heartbeat;
         if term >= self.raft.term {
             self.step_raft(create_message(MessageType::MsgHeartbeat, from, term));
             self.record_leader_contact(from.0);
             self.handle_commit(compacted);
             self.handle_commit(commit);
             self.application.leader_compacted = compacted;
+            self.majority_space = majority_space;
             self.propagated_index = self.propagated_index.max(propagated_index);
             if !self.lease.record_reply(self.now, term, round) {
                 return;
@@ -167,6 +169,7 @@ impl Consensus {
             history_point: self.state.get_history_point(),
             is_current: self.is_current(),
             is_cut_off: self.is_cut_off,
+            space: self.local_space,
         };
         self.send_message(from.0, Body::HeartbeatReply(reply));
     }

@@ -284,6 +284,8 @@ impl Consensus {
         if self.last_removal_at.is_none_or(|at| now > at + self.tuning.lease_duration) {
             self.propagated_index = applied_index.min(self.state.position.index);
         }
+        self.majority_space =
+            leadership.detector.find_majority_space(&self.state.membership, self.local_space);
         let heartbeat = Heartbeat {
             term: self.raft.term,
             round: number,
@@ -291,6 +293,7 @@ impl Consensus {
             compacted,
             propagated_index: self.propagated_index,
             grant: leadership.grant.clone(),
+            majority_space: self.majority_space,
         };
         let targets = match includes_silent_peers {
             true => leadership.detector.list_peers(),

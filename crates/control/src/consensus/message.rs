@@ -2,6 +2,7 @@
 
 use crate::entry::{Entry, Position, Proposal};
 use crate::join::Application;
+use crate::log_space::LogSpace;
 use crate::state::{HistoryPoint, Membership};
 use hashfold_model::{DiskId, NodeIndex};
 use hashfold_transport::FencingToken;
@@ -130,6 +131,7 @@ pub struct Heartbeat {
     /// Every member has applied this entry.
     pub propagated_index: u64,
     pub grant: Option<LeaseGrant>,
+    pub majority_space: Option<LogSpace>,
 }
 
 /// States that `position` is past every entry that was committed when a member replied to `round`.
@@ -153,6 +155,7 @@ pub struct HeartbeatReply {
     pub is_current: bool,
     /// The sender reaches too few members, and asks to be marked down.
     pub is_cut_off: bool,
+    pub space: Option<LogSpace>,
 }
 
 /// The fields of a raft-rs message that this crate uses. Its protobuf encoding is never parsed.

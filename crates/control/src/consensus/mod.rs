@@ -36,6 +36,7 @@ pub use saved_state::{Location, SavedState};
 
 use crate::entry::Position;
 use crate::join::Application;
+use crate::log_space::LogSpace;
 use crate::options::{Timeouts, Tuning};
 use crate::state::{Configuration, Membership, State};
 use hashfold_model::{DiskId, NodeIndex, Set};
@@ -99,6 +100,8 @@ pub struct Consensus {
     timeouts: Timeouts,
     is_table_complete: bool,
     is_cut_off: bool,
+    local_space: Option<LogSpace>,
+    majority_space: Option<LogSpace>,
 
     stamp: Stamp,
     peer_stamps: stamps::PeerStamps,
@@ -164,6 +167,8 @@ impl Consensus {
             tuning: options.tuning,
             is_table_complete: false,
             is_cut_off: false,
+            local_space: None,
+            majority_space: None,
             stamp: Stamp {
                 process_nonce: random.random(),
                 initial_sync_count: sync_count,
@@ -204,6 +209,14 @@ impl Consensus {
     /// A node that exchanges data with too few members votes, but asks to be marked down.
     pub fn set_cut_off(&mut self, is_cut_off: bool) {
         self.is_cut_off = is_cut_off;
+    }
+
+    pub fn set_local_space(&mut self, space: Option<LogSpace>) {
+        self.local_space = space;
+    }
+
+    pub fn get_majority_space(&self) -> Option<LogSpace> {
+        self.majority_space
     }
 
     pub fn handle_packet(&mut self, from: NodeIndex, packet: Packet) {

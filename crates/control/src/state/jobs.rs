@@ -69,12 +69,23 @@ impl State {
         swaps.retain(|index| self.membership.members[index].voting_incarnation.is_some());
         let candidates = [
             pending.clone(),
-            Transition { promoted: pending.promoted, removed: Vec::new() },
+            Transition { promoted: pending.promoted.clone(), removed: Vec::new() },
             Transition { promoted: swaps, removed: Vec::new() },
             Transition { promoted: Vec::new(), removed: pending.removed },
         ];
         let mut candidates = candidates.into_iter().filter(|item| *item != Transition::default());
-        candidates.find(|transition| self.permits_transition(transition))
+        let transition = candidates.find(|transition| self.permits_transition(transition));
+        transition.or_else(|| self.find_partial_promotion(&pending.promoted))
+    }
+
+    /// As many of `learners` as the jobs' coverages allow. On full disks, those jobs can neither end nor
+    /// be packed again until the first new voters have taken over some data.
+    fn find_partial_promotion(&self, learners: &[NodeIndex]) -> Option<Transition> {
+        let create_transition =
+            |count: usize| Transition { promoted: learners[..count].to_vec(), removed: Vec::new() };
+        let counts = Vec::from_iter(1..learners.len());
+        let count = counts.partition_point(|n| self.permits_transition(&create_transition(*n)));
+        Some(create_transition(count)).filter(|item| count > 0 && self.permits_transition(item))
     }
 
     /// A handoff moves replicas to a new voter, whose replacement must then wait for the job too.

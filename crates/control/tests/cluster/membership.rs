@@ -362,3 +362,24 @@ async fn only_a_join_at_a_removed_index_needs_an_active_operator_token() {
     cluster.start_node(5).await;
     cluster.wait_until_settled().await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn as_many_learners_are_promoted_as_the_packs_of_accepted_jobs_allow() {
+    let mut cluster = Cluster::start(7).await;
+    let control = cluster.get_control(0).clone();
+    let create_coverage = |required_count| {
+        let (holders, manifest) = (control.get_voters(), Default::default());
+        Coverage::Packs { holders, required_count, renewed_at_ms: 0, manifest }
+    };
+    control.propose(create_start(1, 0, Some(create_coverage(4)))).await.unwrap();
+    for node in 7..12 {
+        cluster.start_node(node).await;
+    }
+    wait_until("all learners are up", || control.get_pending_voters().len() == 12).await;
+    let holders = control.get_voters()[..7].to_vec();
+    let manifest = Default::default();
+    let coverage = Coverage::Packs { holders, required_count: 3, renewed_at_ms: 0, manifest };
+    control.propose(Command::Accept { job: derive_job(1), coverage }).await.unwrap();
+    sleep(Duration::from_secs(10)).await;
+    assert_eq!(control.get_voters().len(), 10);
+}

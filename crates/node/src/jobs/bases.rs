@@ -110,12 +110,11 @@ impl Jobs {
         };
         let is_released = self.control.is_job_released(tenant, job)?;
         // A whole submission finds the inputs that were lost since, and the client stores them again.
-        let (has_losses, view_version) = (self.storage.has_losses(), self.get_view().version());
         let mut bases = self.bases.lock();
         let index = bases.iter().position(|base| base.job == job);
         let base = index.and_then(|index| bases.remove(index));
         let base = base.filter(|base| base.report == end.report && !is_released);
-        let base = base.filter(|base| !has_losses || base.view_version == view_version);
+        let base = base.filter(|base| !self.storage.may_have_lost_objects_since(base.view_version));
         bases.extend(base.clone());
         Ok(base)
     }

@@ -12,12 +12,15 @@ use super::{DeletionStatus, Retention, create_unavailable_error};
 use crate::logging::LogError;
 use crate::types::JobError;
 use hashfold_control::{Command, EndState, JobEntry, RetentionCommand, RootSet};
-use hashfold_model::{Hash, JobId, Kind, Set, TenantId};
+use hashfold_model::{Hash, JobId, Kind, Map, Set, TenantId};
 use hashfold_replication::GrantState;
 use std::time::Duration;
 
 /// Fits one log entry. More objects take several removals, trees first.
 pub(super) const MAX_REMOVAL_OBJECT_COUNT: usize = 400_000;
+/// What a removal adds to the control log and its table, in all and for each object.
+const REMOVAL_LOG_BYTES: u64 = 512;
+const TOMBSTONE_LOG_BYTES: u64 = 160;
 /// How long a refusal waits for the removal of its description, which then continues alone.
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -71,6 +74,7 @@ impl Retention {
             let statuses = retention.remove_objects(tenant, &purpose, &candidates).await?.statuses;
             // An upload that follows this reply must have a later epoch, whatever the statuses are.
             if retention.get_closed_epoch(tenant) <= max_epoch {
+                retention.control.check_log_space(REMOVAL_LOG_BYTES, false)?;
                 let mut search = RootSearch::new(&retention, tenant, &purpose);
                 retention.commit_removal(tenant, &mut search, &[], Vec::new()).await?;
             }
@@ -280,18 +284,22 @@ impl Retention {
             if self.skip_lost_epochs(tenant, &mut search, &verdict.future_epochs).await? {
                 verdict = search.judge_candidates(candidates).await?;
             }
-            let Verdict { statuses, removable_hashes, .. } = verdict;
+            let Verdict { statuses, removable_hashes, removable_bytes, .. } = verdict;
             total.statuses.extend(statuses);
+            if removable_hashes.is_empty() && jobs.is_empty() {
+                continue;
+            }
+            // Tombstones are permanent, and an unknown hash gets one too.
+            let log_bytes = REMOVAL_LOG_BYTES + TOMBSTONE_LOG_BYTES * removable_hashes.len() as u64;
+            let frees_space = removable_bytes > log_bytes || !jobs.is_empty();
+            self.control.check_log_space(log_bytes, frees_space)?;
             if let Purpose::Deletion { is_recursive: false, .. } = purpose {
                 self.upload_entries(tenant, &removable_hashes, &named_hashes).await?;
             }
-            if !removable_hashes.is_empty() || !jobs.is_empty() {
-                let jobs = std::mem::take(&mut jobs);
-                let verdict =
-                    self.commit_removal(tenant, &mut search, &removable_hashes, jobs).await?;
-                total.statuses.extend(verdict.statuses);
-                total.removable_bytes += verdict.removable_bytes;
-            }
+            let jobs = std::mem::take(&mut jobs);
+            let verdict = self.commit_removal(tenant, &mut search, &removable_hashes, jobs).await?;
+            total.statuses.extend(verdict.statuses);
+            total.removable_bytes += verdict.removable_bytes;
         }
         Ok(total)
     }
@@ -333,12 +341,21 @@ impl Retention {
         for _ in 0..MAX_ATTEMPT_COUNT {
             let last_epoch = self.control.get_retention_status(tenant).epoch;
             self.wait_for_removal(tenant, last_epoch).await?;
+            // A release that has ended since the first judgement may have kept objects for `jobs`. The
+            // descriptions list those, so they stay until the second pass, which may be interrupted.
+            let mut kept_descriptions = Map::default();
+            for job in jobs.iter().filter(|_| last_epoch > search.initial_epoch) {
+                let hash = self.control.get_job(*job)?.as_ref().and_then(find_description_hash);
+                kept_descriptions.extend(hash.map(|hash| (hash, DeletionStatus::UsedByJob(*job))));
+            }
+            let mut candidates = candidates.to_vec();
+            candidates.retain(|hash| !kept_descriptions.contains_key(hash));
             // The low half names the node, so that waiters notice its failure.
             let id = self.create_serial() << 32 | u64::from(self.index);
             match propose(RetentionCommand::BeginRemoval {
                 id,
                 last_epoch,
-                hashes: candidates.to_vec(),
+                hashes: candidates.clone(),
             })
             .await
             {
@@ -347,12 +364,13 @@ impl Retention {
             };
             let judging = async {
                 self.check_unshared(tenant, &jobs)?;
-                search.judge_candidates(candidates).await
+                search.judge_candidates(&candidates).await
             };
-            let verdict = match judging.await {
+            let mut verdict = match judging.await {
                 Ok(verdict) => verdict,
                 Err(error) => return self.abort_removal(tenant, id).await.and(Err(error)),
             };
+            verdict.statuses.extend(kept_descriptions);
             let (hashes, jobs) = (verdict.removable_hashes.clone(), jobs.clone());
             match propose(RetentionCommand::EndRemoval { id, hashes, jobs }).await {
                 Err(error) if is_stale_epoch(&error) => {}

@@ -44,7 +44,7 @@ pub(super) struct RootSearch<'a> {
     tenant: TenantId,
     purpose: &'a Purpose,
     /// An upload of a later epoch is concurrent with this removal.
-    initial_epoch: u64,
+    pub initial_epoch: u64,
     /// The epochs of grants from log entries that a rollback has lost. They precede this attempt.
     pub lost_epochs: Map<Hash, u64>,
     /// The candidates that are uploads only if the log says so.

@@ -8,7 +8,18 @@ impl Storage {
         self.has_three_nodes_down() || self.has_losses()
     }
 
-    pub(crate) fn has_losses(&self) -> bool {
+    /// Whether an object that had its full redundancy in the view `view_version` may be unreadable.
+    /// A stripe is lost without any segment, and its holders count even after their confirmed repair.
+    pub(crate) fn may_have_lost_objects_since(&self, view_version: u64) -> bool {
+        let view = self.get_view();
+        let down_count = view.members().iter().filter(|member| !member.is_up).count();
+        view.version() != view_version
+            && (self.control.get_placement_log_index() > view_version
+                || down_count >= REPLICA_COUNT
+                || self.has_losses())
+    }
+
+    fn has_losses(&self) -> bool {
         self.maintenance.find_losses().is_some_and(|losses| losses.has_any())
     }
 

@@ -12,7 +12,7 @@ use tokio::time::{sleep, timeout};
 
 const CONTROL_PACKET: u16 = 100;
 const STORE_FRAGMENT: u16 = 300;
-const READ_FRAGMENT: u16 = 302;
+pub const READ_FRAGMENT: u16 = 302;
 const PACK_OBJECTS: u16 = 310;
 const INPUT_COUNT: usize = 300;
 const INPUT_BYTES: usize = 32 << 10;

@@ -167,6 +167,15 @@ impl Cluster {
         self.add_node_with_engine(ENGINE.clone()).await;
     }
 
+    /// Starts `count` nodes at once, and does not wait for them.
+    pub async fn add_nodes(&mut self, count: u32) {
+        for node in (self.disks.len() as NodeIndex..).take(count as usize) {
+            self.disks.push(SimulatedDisk::new(node.into()));
+            self.engines.push(ENGINE.clone());
+            self.start_node(node).await;
+        }
+    }
+
     pub async fn add_node_with_engine(&mut self, engine: Arc<dyn Engine>) {
         let node = self.disks.len() as NodeIndex;
         self.disks.push(SimulatedDisk::new(node.into()));

@@ -1,5 +1,6 @@
 //! The wall-time timeout, and budgets of jobs whose executions are aborted or created at run time.
 
+mod disk_reserve;
 mod full_disks;
 mod memory;
 mod placement;

@@ -105,6 +105,19 @@ async fn changed_and_appended_steps_are_billed_and_sent_alone() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn base_is_not_found_after_the_loss_of_a_disk_that_may_have_had_an_input() {
+    let mut cluster = Cluster::start_with_options(5, keep_every_base).await;
+    let lines =
+        [cluster.upload_module("toolbox").await, create_step("sum", "toolbox", "sum 1", &[])];
+    let base = run_base(&mut cluster, &lines).await;
+    cluster.destroy_node(4);
+    cluster.start_node(4).await;
+    cluster.wait_until_ready().await;
+    let result = submit_changes(&cluster, TENANT, (base, &lines), &lines).await;
+    assert!(matches!(result, Err(JobError::NotFound)), "{result:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn base_of_another_tenant_a_released_job_or_a_restarted_node_is_not_found() {
     for cause in ["tenant", "release", "restart"] {
         let mut cluster = Cluster::start_with_options(5, keep_every_base).await;

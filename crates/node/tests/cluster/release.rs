@@ -224,6 +224,41 @@ async fn concurrent_releases_remove_the_result_that_their_jobs_share() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn repeated_releases_remove_the_result_that_their_interrupted_attempts_kept_for_each_other() {
+    let mut cluster = Cluster::start(5).await;
+    let mut reports = Vec::new();
+    for name in ["first", "second"] {
+        let (mut lines, _) = create_graph(&mut cluster, "shared").await;
+        lines.push(json!({"name": name, "text": format!("{name:5000}")}));
+        lines.push(create_step("length", "toolbox", "length", &[name]));
+        reports.push(cluster.run_checked(&lines).await);
+    }
+    wait_until_indexed(&cluster).await;
+    let jobs = [reports[0].status.job, reports[1].status.job];
+    let releases = async {
+        let release_job = |node: u32, job| cluster.nodes[&node].retention.release_job(TENANT, job);
+        tokio::join!(release_job(3, jobs[0]), release_job(4, jobs[1]))
+    };
+    let control = cluster.get_gateway().control();
+    let are_released = || jobs.iter().all(|job| control.is_job_released(TENANT, *job) == Ok(true));
+    tokio::select! {
+        biased;
+        () = wait_until("both jobs are released", are_released) => {}
+        _ = releases => panic!("the releases were not interrupted"),
+    }
+    [3, 4].into_iter().for_each(|node| cluster.crash_node(node));
+    for node in [3, 4] {
+        cluster.start_node(node).await;
+    }
+    cluster.wait_until_ready().await;
+    assert!(is_readable(cluster.get_gateway(), get_result(&reports[0])).await);
+    for job in jobs {
+        cluster.get_gateway().retention.release_job(TENANT, job).await.unwrap();
+    }
+    assert!(!is_readable(cluster.get_gateway(), get_result(&reports[0])).await);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_description_that_was_restored_from_a_pack_is_removed_with_its_job() {
     let mut cluster = Cluster::start(5).await;
     let (lines, _) = create_graph(&mut cluster, "restored").await;

@@ -60,6 +60,13 @@ pub struct StripePlacement {
 }
 
 impl Placement {
+    pub fn add_holder(&mut self, node: NodeIndex) {
+        if let Err(index) = self.holders.binary_search(&node) {
+            self.generation = self.generation.saturating_add(1);
+            self.holders.insert(index, node);
+        }
+    }
+
     pub fn clear_holders(&mut self) {
         self.generation = self.generation.saturating_add((!self.holders.is_empty()).into());
         self.holders.clear();

@@ -3,7 +3,10 @@
 use super::{FencingToken, Grant, ObjectRecord, Offer};
 use crate::WriteBarrier;
 use crate::{Replication, StoreError, Unavailable};
+use bytes::Bytes;
+use futures::stream::BoxStream;
 use hashfold_model::{Hash, Location, Map, Object, Position};
+use std::io;
 use tokio::time::Instant;
 
 impl Replication {
@@ -51,6 +54,15 @@ impl Replication {
             state.store_offers(&grant, offers.into(), &Map::default(), None).await?;
         }
         Ok(())
+    }
+
+    /// Puts the blob `hash`, which consists of `body`, into the disk cache.
+    pub async fn cache_stream(
+        &self,
+        hash: Hash,
+        body: BoxStream<'_, io::Result<Bytes>>,
+    ) -> Option<()> {
+        self.state.cache_stream(hash, body).await
     }
 
     /// Replaces the lost records of objects whose holders have confirmed durable copies. Repair adds

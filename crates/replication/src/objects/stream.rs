@@ -281,6 +281,24 @@ impl State {
         is_sufficient.then_some(chain).ok_or(StoreError::Unavailable)
     }
 
+    /// Puts the blob `hash`, which consists of `body`, into the disk cache.
+    pub async fn cache_stream(
+        &self,
+        hash: Hash,
+        body: BoxStream<'_, io::Result<Bytes>>,
+    ) -> Option<()> {
+        let mut chunks =
+            ChunkReader { body: body.fuse(), remainder: Bytes::new() }.into_stream().enumerate();
+        let writer = log_storage_error(self.store.create_blob_writer(None))?;
+        while let Some((index, chunk)) = chunks.next().await {
+            let (writer, chunk) = (writer.clone(), chunk.ok()?);
+            log_storage_error(
+                self.tasks.run_blocking(move || writer.write_chunk(index as u64, chunk)).await,
+            )?;
+        }
+        log_storage_error(writer.finish(Some(hash), Retention::Cached).await).map(drop)
+    }
+
     pub fn can_store_blob(&self, size_bytes: u64) -> bool {
         self.is_voter() && self.store.has_space_for(size_bytes)
     }

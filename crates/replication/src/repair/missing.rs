@@ -18,6 +18,7 @@ use hashfold_model::{
     ClusterView, Hash, Layout, Map, Member, NodeIndex, NodeList, REPLICA_COUNT, Set, TenantId,
 };
 use hashfold_store::Replica;
+use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::{sync::Arc, time::Duration};
 use tokio::time::sleep;
@@ -36,11 +37,11 @@ pub struct MissingObject {
 }
 
 /// What the nodes that may have an object's replicas or shards have answered.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Availability {
     /// A replica, or enough shards to decode it.
     Stored,
-    /// No node has answered that it has a copy, and some have not answered.
+    /// No node has answered that it has a copy, and some have not answered or have a virtual one.
     Unreachable,
     Lost,
 }
@@ -49,8 +50,15 @@ pub async fn handle_find_copies(
     state: Arc<State>,
     _sender: NodeIndex,
     FindCopies { hashes }: FindCopies,
-) -> Option<Vec<bool>> {
-    let find = move |state: &Arc<State>| hashes.iter().map(|h| state.store.is_durable(h)).collect();
+) -> Option<Vec<Availability>> {
+    let find = move |state: &Arc<State>| {
+        let find_copy = |hash| match state.store.is_durable(hash) {
+            true => Availability::Stored,
+            false if state.has_virtual_copy(hash) => Availability::Unreachable,
+            false => Availability::Lost,
+        };
+        hashes.iter().map(find_copy).collect()
+    };
     Some(state.run_blocking(find).await)
 }
 
@@ -103,7 +111,7 @@ impl State {
             futures::join!(self.survey_stripes(surveys), self.probe_replicas(&replicated));
         let mut stripe_results = surveys.iter().map(|survey| match survey.is_readable() {
             true => Availability::Stored,
-            false if survey.silent_nodes.is_empty() => Availability::Lost,
+            false if survey.is_conclusive() => Availability::Lost,
             false => Availability::Unreachable,
         });
         let mut replica_results = replica_results.into_iter();
@@ -144,9 +152,9 @@ impl State {
             let replies = join_all(calls).await;
             for (indexes, reply) in queries.values().zip(replies) {
                 for (offset, index) in indexes.iter().enumerate() {
-                    match reply.as_ref().and_then(|flags| flags.get(offset)) {
-                        Some(true) => results[*index] = Availability::Stored,
-                        Some(false) => {}
+                    match reply.as_ref().and_then(|answers| answers.get(offset)) {
+                        Some(Availability::Lost) => {}
+                        Some(answer) => results[*index] = *answer,
                         None => results[*index] = Availability::Unreachable,
                     }
                 }
@@ -207,6 +215,7 @@ impl State {
             let is_failed_write = result == Availability::Lost && record.is_unconfirmed();
             if result == Availability::Stored || is_failed_write {
                 missing_objects.remove(&hash);
+                self.remove_virtual_copy(&hash);
             } else {
                 let tenants = self.list_tenants(hash, &record);
                 let is_acknowledged = record.list_holders().next().is_none();
@@ -296,6 +305,7 @@ pub async fn recheck_missing_objects(state: Arc<State>) {
                     Ok(record) => records.push((*hash, record)),
                     Err(LocateError::NotFound) => {
                         state.repair.missing_objects.lock().remove(hash);
+                        state.remove_virtual_copy(hash);
                     }
                     Err(LocateError::Unavailable) => state.repair.recheck_request.notify_one(),
                 }

@@ -55,6 +55,7 @@ pub struct FindParts {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Parts {
     pub has_replica: bool,
+    pub has_virtual_copy: bool,
     /// The code and the index of each.
     pub shards: SmallVec<[(StripeCode, u8); 1]>,
     pub has_space_for_shard: bool,

@@ -305,7 +305,7 @@ impl Reconciler {
         record: ObjectRecord,
     ) -> Outcome {
         let (state, hash) = (&self.state, survey.get_hash());
-        if state.store.find_handle(&hash).is_some() {
+        if state.store.find_handle(&hash).is_some() && !state.has_virtual_copy(&hash) {
             if self.build_replicas(survey, record).await {
                 self.announce_change(survey);
             }

@@ -79,6 +79,7 @@ async fn handle_find_parts(
         let shards = state.store.find_shards(&stripe.handle.hash);
         Parts {
             has_replica: state.store.is_durable(&stripe.handle.hash),
+            has_virtual_copy: state.has_virtual_copy(&stripe.handle.hash),
             shards: shards.iter().map(|shard| (shard.stripe.code, shard.index)).collect(),
             has_space_for_shard: state.can_store_blob(stripe.get_shard_bytes()),
         }

@@ -114,6 +114,11 @@ impl StripeSurvey {
         self.is_decodable() || !self.list_replica_holders().is_empty()
     }
 
+    /// Whether every node that could supply an unreadable blob has answered that it cannot.
+    pub fn is_conclusive(&self) -> bool {
+        self.silent_nodes.is_empty() && !self.parts.values().any(|parts| parts.has_virtual_copy)
+    }
+
     /// The nodes that have a shard of any code.
     pub fn list_shard_holders(&self) -> NodeList {
         let holders = self.parts.iter().filter(|(_, parts)| !parts.shards.is_empty());

@@ -29,6 +29,10 @@ pub(super) fn create_placeholder(hash: Hash) -> Handle {
     Handle { kind: Kind::Thunk, size: 0, hash }
 }
 
+fn get_hash(location: &Location) -> Hash {
+    location.handle.hash
+}
+
 impl Replication {
     /// Lets a running fetch of the object turn to its `holders` if the present source is late.
     pub fn add_sources(&self, Location { handle, holders }: Location) {
@@ -56,6 +60,7 @@ impl State {
         objects: Vec<Location>,
         meter: &TransferMeter,
     ) -> Vec<Result<(), Missing>> {
+        let _pins = self.load_virtual_copies(objects.iter().map(get_hash)).await;
         let mut results = vec![Ok(()); objects.len()];
         let mut waits = Vec::new();
         let mut downloads = Vec::new();

@@ -16,9 +16,11 @@ mod server;
 mod small;
 mod streamed;
 mod stripes;
+mod virtual_copies;
 mod window;
 
 pub use server::register_handlers;
+pub use virtual_copies::ObjectLoader;
 
 use hashfold_model::{Handle, Hash, Kind, Map, NodeList};
 use hashfold_store::{BlobWriter, ChunkHashes};
@@ -60,6 +62,7 @@ pub struct TransferState {
     trees: Mutex<broadcast::BroadcastTrees>,
     ranges: Mutex<range::RangeCache>,
     search_queue: query::SearchQueue,
+    virtual_copies: virtual_copies::VirtualCopies,
     small_object_window: Semaphore,
     blob_permits: Semaphore,
     chunk_window: window::ChunkWindow,
@@ -76,6 +79,7 @@ impl Default for TransferState {
             trees: Mutex::default(),
             ranges: Mutex::default(),
             search_queue: Default::default(),
+            virtual_copies: Default::default(),
             small_object_window: Semaphore::new(SMALL_OBJECT_WINDOW_BYTES),
             blob_permits: Semaphore::new(CONCURRENT_BLOB_COUNT),
             chunk_window: Default::default(),

@@ -128,6 +128,7 @@ impl State {
             let bytes = object.bytes().get(range.start as usize..range.end as usize);
             return bytes.map(|bytes| object.bytes().slice_ref(bytes)).ok_or(Missing(hash));
         }
+        let _pins = self.load_virtual_copies([hash].into_iter()).await;
         if let Some(bytes) = self.read_local_range(hash, range.clone()).await {
             return Ok(bytes);
         }

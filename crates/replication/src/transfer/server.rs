@@ -43,6 +43,7 @@ async fn handle_read_objects(
         });
         timeout(FORWARDING_TIMEOUT, select_all(waits)).await.ok()?;
     }
+    let _pins = state.load_virtual_copies(hashes.iter().copied()).await;
     // A longer list is off the async threads whatever its objects' sizes.
     let handles = hashes.iter().take(64).map(|hash| state.store.find_handle(hash));
     let size_bytes = handles.map(|handle| 1024 + handle.as_ref().map_or(0, estimate_length)).sum();
@@ -171,6 +172,7 @@ async fn handle_read_chunk(
         let has_chunk = timeout(FORWARDING_TIMEOUT, wait_for_chunk).await.ok()?;
         partial_blob = has_chunk.then_some(writer);
     }
+    let _pins = state.load_virtual_copies([hash].into_iter()).await;
     let read_chunk = move |state: &Arc<State>| match partial_blob {
         Some(writer) => writer.read_chunk(index),
         None => state.store.read_chunk(&hash, index),
@@ -188,7 +190,9 @@ async fn handle_find_objects(
     let hashes = request.hashes.unpack()?;
     let size_bytes = size_of_val(&hashes[..]) as u64;
     let find_objects = move |state: &Arc<State>| {
-        let found = (0..).zip(&hashes).filter(|(_, hash)| state.store.find_handle(hash).is_some());
+        let found = (0..).zip(&hashes).filter(|(_, hash)| {
+            state.store.find_handle(hash).is_some() || state.has_virtual_copy(hash)
+        });
         found.map(|(offset, _)| offset).collect()
     };
     Some(state.run_work(size_bytes, find_objects).await)

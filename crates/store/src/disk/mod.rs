@@ -15,8 +15,8 @@ mod space;
 pub use metered::{Delays, MIN_SLOW_DISK_DELAY, MeteredDisk};
 pub use real::{RealDisk, is_metadata_error};
 pub use simulated::{DiskSnapshot, SimulatedDisk};
-pub(crate) use space::write_outside_reserve;
 pub use space::{DiskSpace, compute_reserve_bytes};
+pub(crate) use space::{ReserveAccess, write_outside_reserve};
 
 use crate::{Error, Result};
 use bytes::Bytes;

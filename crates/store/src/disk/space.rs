@@ -38,18 +38,31 @@ impl DiskSpace {
     }
 }
 
+/// How much of the reserve a write of objects may use.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum ReserveAccess {
+    None,
+    /// A deletion needs the other half.
+    Half,
+}
+
 /// Runs `write`, which adds `size_bytes` of objects to `file`, unless it and the concurrent writes
-/// would use the reserve.
+/// would use more of the reserve than `access` allows.
 pub(crate) fn write_outside_reserve(
     disk: &dyn Disk,
     file: &str,
     size_bytes: u64,
+    access: ReserveAccess,
     write: impl FnOnce() -> Result<()>,
 ) -> Result<()> {
     let counter = disk.get_pending_bytes_counter();
     let pending_bytes = size_bytes + counter.map_or(0, |bytes| bytes.fetch_add(size_bytes, SeqCst));
+    let get_allowed_bytes = |space: DiskSpace| match access {
+        ReserveAccess::None => 0,
+        ReserveAccess::Half => space.get_reserve_bytes() / 2,
+    };
     let result = match disk.get_space() {
-        Some(space) if space.compute_deficit_bytes(pending_bytes) > 0 => {
+        Some(space) if space.compute_deficit_bytes(pending_bytes) > get_allowed_bytes(space) => {
             Err(Error::DiskFull { file: file.to_owned() })
         }
         _ => write(),

@@ -4,7 +4,7 @@
 use super::chunks::{check_hash, is_large_blob};
 use super::download_buffer::DownloadBuffer;
 use super::{CHUNK_BYTES, ChunkHashes, MemoryValue, ObjectStore, Retention};
-use crate::disk::{TemporaryFile, run_commit};
+use crate::disk::{ReserveAccess, TemporaryFile, run_commit};
 use crate::{Error, Result};
 use bytes::Bytes;
 use hashfold_model::chunks::{combine_hashes, hash_subtree};
@@ -131,9 +131,11 @@ impl BlobWriter {
 
     fn write_to_file(&self, temporary: &TemporaryFile, index: u64, bytes: Bytes) -> Result<()> {
         let (store, file) = (&self.0.store.shared, &temporary.file);
-        store.retry_if_full(bytes.len() as u64, || match self.0.bypasses_page_cache {
-            true => file.write_directly(index * CHUNK_BYTES, &bytes),
-            false => file.write_at(index * CHUNK_BYTES, &bytes),
+        store.retry_if_full(bytes.len() as u64, ReserveAccess::None, || {
+            match self.0.bypasses_page_cache {
+                true => file.write_directly(index * CHUNK_BYTES, &bytes),
+                false => file.write_at(index * CHUNK_BYTES, &bytes),
+            }
         })?;
         if self.0.expected.is_none() {
             file.start_write_back(index * CHUNK_BYTES, bytes.len() as u64);

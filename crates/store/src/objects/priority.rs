@@ -4,7 +4,7 @@ use super::chunks::is_large_blob;
 use super::record::HEADER_BYTES;
 use super::{ObjectStore, Shared};
 use crate::Result;
-use crate::disk::write_outside_reserve;
+use crate::disk::{ReserveAccess, write_outside_reserve};
 use hashfold_model::{Hash, Set};
 use std::cmp::Reverse;
 
@@ -41,7 +41,13 @@ impl ObjectStore {
         }
         shared.request_maintenance();
         let write = || segments.append_prioritized_objects(objects);
-        write_outside_reserve(&*shared.disk, &shared.options.name, size_bytes, write)
+        write_outside_reserve(
+            &*shared.disk,
+            &shared.options.name,
+            size_bytes,
+            ReserveAccess::None,
+            write,
+        )
     }
 }
 

@@ -6,7 +6,7 @@
 use super::cache::Cache;
 use super::chunks::count_chunks;
 use super::{CHUNK_BYTES, ChunkHashes, ObjectStore};
-use crate::disk::{Disk, DiskFile, TemporaryFile, run_commit};
+use crate::disk::{Disk, DiskFile, ReserveAccess, TemporaryFile, run_commit};
 use crate::error::ignore_corruption;
 use crate::{Error, Result};
 use bytes::Bytes;
@@ -346,7 +346,7 @@ impl ShardWriter {
         cells.remove(&row);
         // Shards are rarely read, and filling the page cache costs more than the write.
         let write = || writer.temporary.file.write_directly(offset, &cell.bytes);
-        writer.store.shared.retry_if_full(length, write)?;
+        writer.store.shared.retry_if_full(length, ReserveAccess::None, write)?;
         cells.insert(row, (length, cell.checksum));
         Ok(())
     }

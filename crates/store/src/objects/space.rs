@@ -3,7 +3,7 @@
 use super::record::HEADER_BYTES;
 use super::segments::SegmentSet;
 use super::{ObjectStore, Retention, Shared};
-use crate::disk::write_outside_reserve;
+use crate::disk::{ReserveAccess, write_outside_reserve};
 use crate::{Error, Result};
 use hashfold_model::Object;
 use std::sync::Arc;
@@ -30,6 +30,10 @@ impl ObjectStore {
             bytes if bytes < space.total_bytes / 2 => CacheSpace::Reduced,
             _ => CacheSpace::MostOfDisk,
         }
+    }
+
+    pub fn get_reserve_bytes(&self) -> u64 {
+        self.shared.disk.get_space().map_or(0, |space| space.get_reserve_bytes())
     }
 
     /// Whether less than half of the disk's reserve is free. A deletion needs that half.
@@ -81,9 +85,11 @@ impl Shared {
     pub(super) fn retry_if_full(
         &self,
         size_bytes: u64,
+        access: ReserveAccess,
         write: impl Fn() -> Result<()>,
     ) -> Result<()> {
-        let write = || write_outside_reserve(&*self.disk, &self.options.name, size_bytes, &write);
+        let write =
+            || write_outside_reserve(&*self.disk, &self.options.name, size_bytes, access, &write);
         match write() {
             Err(Error::DiskFull { .. }) => {
                 let half_bytes = self.get_usage().disk_cache_bytes.div_ceil(2);
@@ -98,6 +104,7 @@ impl Shared {
         &self,
         segments: &SegmentSet,
         objects: impl IntoIterator<Item = (Object, Retention)>,
+        access: ReserveAccess,
     ) -> Result<()> {
         let records =
             Vec::from_iter(objects.into_iter().map(|(o, retention)| (o, retention, None)));
@@ -105,6 +112,6 @@ impl Shared {
             return Ok(());
         }
         let sizes = records.iter().map(|(object, ..)| HEADER_BYTES + object.bytes().len() as u64);
-        self.retry_if_full(sizes.sum(), || segments.append_objects(&records))
+        self.retry_if_full(sizes.sum(), access, || segments.append_objects(&records))
     }
 }

@@ -3,7 +3,7 @@
 use super::chunks::is_large_blob;
 use super::lifetimes::Unwritten;
 use super::{MemoryValue, ObjectStore, PinGuard, Retention, Shared};
-use crate::Result;
+use crate::{Result, disk::ReserveAccess};
 use hashfold_model::Object;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -211,7 +211,7 @@ impl Shared {
             let hash = &object.handle().hash;
             if is_large_blob(&object.handle()) {
                 if self.blobs.find_version(hash).is_none() {
-                    self.write_large_blob(object, Retention::Cached)?;
+                    self.write_large_blob(object, Retention::Cached, ReserveAccess::None)?;
                 }
             } else if self.cache_segments.find_extent(hash)?.is_none()
                 && self.durable_segments.find_extent(hash)?.is_none()
@@ -219,6 +219,6 @@ impl Shared {
                 small_objects.push((object.clone(), Retention::Cached));
             }
         }
-        self.append_new_objects(&self.cache_segments, small_objects)
+        self.append_new_objects(&self.cache_segments, small_objects, ReserveAccess::None)
     }
 }

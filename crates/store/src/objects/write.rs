@@ -4,7 +4,7 @@ use super::chunks::is_large_blob;
 use super::read::verify_chunks;
 use super::segments::Change;
 use super::{CHUNK_BYTES, ChunkHashes, ObjectStore, Retention, Shared};
-use crate::disk::run_commit;
+use crate::disk::{ReserveAccess, run_commit};
 use crate::{Error, Result};
 use hashfold_model::{Hash, Object, Position};
 use std::mem;
@@ -28,7 +28,13 @@ impl ObjectStore {
         let large_blobs: Vec<_> = objects.extract_if(.., is_large).collect();
         for (blob, position) in large_blobs {
             let store = self.clone();
-            let write = move || store.shared.write_large_blob(&blob, Retention::Durable(position));
+            let write = move || {
+                store.shared.write_large_blob(
+                    &blob,
+                    Retention::Durable(position),
+                    ReserveAccess::None,
+                )
+            };
             run_commit(&*shared.disk, &shared.tasks, write).await?;
         }
         if objects.is_empty() {
@@ -45,6 +51,29 @@ impl ObjectStore {
         run_commit(&*shared.disk, &shared.tasks, move || store.shared.commit_requests()).await;
         drop(turn);
         receiver.await.expect("a commit answers its requests")
+    }
+
+    /// Like [`Self::insert_durable`], but may use half of the disk's reserve. It is only for a write
+    /// without which the cluster cannot gain space.
+    pub async fn insert_durable_in_reserve(
+        &self,
+        object: Object,
+        position: Position,
+    ) -> Result<()> {
+        match self.insert_durable(vec![(object.clone(), position)]).await {
+            Err(Error::DiskFull { .. }) => {}
+            result => return result,
+        }
+        let (shared, retention) = (self.shared.clone(), Retention::Durable(position));
+        let write = move || match is_large_blob(&object.handle()) {
+            true => shared.write_large_blob(&object, retention, ReserveAccess::Half),
+            false => {
+                let objects = [(object, retention)];
+                shared.append_new_objects(&shared.durable_segments, objects, ReserveAccess::Half)
+            }
+        };
+        let _turn = self.shared.commit_turn.lock().await;
+        run_commit(&*self.shared.disk, &self.shared.tasks, write).await
     }
 
     /// Makes stored objects durable after verifying them. Returns the hashes that are absent.
@@ -145,14 +174,19 @@ impl Shared {
             objects.extend(records.map(|(object, p)| (object, Retention::Durable(p))));
             replies.push(request.reply);
         }
-        let result = self.append_new_objects(&self.durable_segments, objects);
+        let result = self.append_new_objects(&self.durable_segments, objects, ReserveAccess::None);
         replies.into_iter().for_each(|reply| _ = reply.send(result.clone()));
         self.request_maintenance();
     }
 
-    pub(super) fn write_large_blob(&self, blob: &Object, retention: Retention) -> Result<()> {
+    pub(super) fn write_large_blob(
+        &self,
+        blob: &Object,
+        retention: Retention,
+        access: ReserveAccess,
+    ) -> Result<()> {
         // A blob that does not fit is refused before it has taken the remaining space.
-        self.retry_if_full(blob.handle().size, || Ok(()))?;
+        self.retry_if_full(blob.handle().size, access, || Ok(()))?;
         let hashes = ChunkHashes::from_object(blob)?;
         let temporary = self.blobs.create_temporary_file()?;
         // A running write counts twice as it proceeds, so one long write would refuse others.
@@ -160,7 +194,7 @@ impl Shared {
             let create_error = || Error::corrupt(temporary.file.name(), "its source is damaged");
             let chunk = self.slice_chunk(blob, index)?.ok_or_else(create_error)?;
             let write = || temporary.file.write_at(index * CHUNK_BYTES, &chunk);
-            self.retry_if_full(chunk.len() as u64, write)?;
+            self.retry_if_full(chunk.len() as u64, access, write)?;
         }
         self.blobs.install_file(&temporary, &hashes, retention)?;
         if self.options.is_rarely_read {

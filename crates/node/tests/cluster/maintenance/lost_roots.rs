@@ -1,13 +1,14 @@
 //! Removals while a retained job's directory or description is only in a pack.
 
 use super::{replace_disks, wait_until, wait_until_ok_to_stop, wait_until_repaired};
+use crate::acceptance::READ_FRAGMENT;
 use crate::deletion::{create_directory, delete_object, get_hash, is_readable};
 use crate::harness::{Cluster, TENANT, create_step, parse_graph};
 use crate::release::{send_inputs, wait_until_indexed};
 use hashfold_control::{Attachment, Command};
 use hashfold_model::{Hash, JobId, Object};
 use hashfold_node::{DeletionStatus, JobError, JobOptions};
-use hashfold_store::{Disk, SimulatedDisk};
+use hashfold_store::Disk;
 use serde_json::{Value, json};
 
 /// The lines of a graph that reads `input`, and is too large for a log entry.
@@ -70,19 +71,16 @@ impl Fixture {
 
 /// Leaves only a part of each reserve, so that the disks take log entries but no objects.
 fn fill_disks(cluster: &Cluster) {
-    for disk in iterate_disks(cluster) {
+    for disk in cluster.nodes.keys().map(|node| cluster.get_disk(*node)) {
         // This makes the deficit larger than what eviction and compaction can free.
         disk.create_file("padding").unwrap().write_at(0, &vec![0; 32 << 20]).unwrap();
         disk.set_capacity(Some(disk.get_used_bytes() * 26 / 25));
     }
 }
 
-fn enlarge_disks(cluster: &Cluster) {
-    iterate_disks(cluster).for_each(|disk| disk.set_capacity(None));
-}
-
-fn iterate_disks(cluster: &Cluster) -> impl Iterator<Item = &SimulatedDisk> {
-    cluster.nodes.keys().map(|node| cluster.get_disk(*node))
+/// No pack decodes until the network is healed.
+fn block_packs(cluster: &Cluster) {
+    cluster.nodes.keys().for_each(|node| cluster.network.block_method(*node, READ_FRAGMENT));
 }
 
 fn remove_copies(cluster: &Cluster, hash: Hash) {
@@ -112,7 +110,7 @@ async fn a_removal_is_unavailable_until_a_lost_tree_is_restored_or_its_pack_expi
     for does_pack_expire in [false, true] {
         let mut fixture = Fixture::start().await;
         fixture.lose_record_and_copies(fixture.tree).await;
-        fill_disks(&fixture.cluster);
+        block_packs(&fixture.cluster);
         let node = fixture.cluster.get_gateway();
         let result = node.retention.release_job(TENANT, fixture.file_job).await;
         assert!(result.unwrap_err().to_string().contains("cannot be restored yet"));
@@ -120,7 +118,7 @@ async fn a_removal_is_unavailable_until_a_lost_tree_is_restored_or_its_pack_expi
             let before_ms = node.control().get_pack_horizon_ms() + 30 * 24 * 3600 * 1000;
             node.control().propose(Command::ExpirePacks { before_ms }).await.unwrap();
         } else {
-            enlarge_disks(&fixture.cluster);
+            fixture.cluster.network.heal();
         }
         let release_job = async || node.retention.release_job(TENANT, fixture.file_job).await;
         wait_until("the release succeeds", async || release_job().await.is_ok()).await;
@@ -129,15 +127,25 @@ async fn a_removal_is_unavailable_until_a_lost_tree_is_restored_or_its_pack_expi
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_release_on_full_disks_reads_a_lost_tree_from_its_pack_and_keeps_its_entries() {
+    let mut fixture = Fixture::start().await;
+    fixture.lose_record_and_copies(fixture.tree).await;
+    fill_disks(&fixture.cluster);
+    let node = fixture.cluster.get_gateway();
+    assert!(node.retention.release_job(TENANT, fixture.file_job).await.unwrap() > 0);
+    assert!(is_readable(node, fixture.file).await);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_deletion_keeps_the_inputs_of_a_job_whose_description_cannot_be_restored_yet() {
     let mut fixture = Fixture::start().await;
     fixture.lose_record_and_copies(fixture.description).await;
-    fill_disks(&fixture.cluster);
+    block_packs(&fixture.cluster);
     let retention = &fixture.cluster.get_gateway().retention;
     let delete_input = || retention.delete_uploads(TENANT, vec![fixture.tree], true, None);
     let result = delete_input().await;
     assert!(matches!(result, Err(JobError::Unavailable(_))), "{result:?}");
-    enlarge_disks(&fixture.cluster);
+    fixture.cluster.network.heal();
     wait_until("the deletion is decided", async || delete_input().await.is_ok()).await;
     assert!(matches!(delete_input().await.unwrap()[0].1, DeletionStatus::UsedByJob(_)));
 }
@@ -163,12 +171,12 @@ async fn a_job_is_not_indexed_without_a_description_that_its_packs_have() {
     let file = get_hash(&cluster.upload_blob("input", vec![7; 5000], 0).await);
     let description = run_accepted_job(&mut cluster, &create_lines(&module, file)).await;
     remove_copies(&cluster, description);
-    fill_disks(&cluster);
+    block_packs(&cluster);
     let node = cluster.get_gateway();
     assert!(node.control().get_retention_status(TENANT).retention.indexed_roots.is_empty());
     // Every deletion tries to index the roots.
     assert_eq!(delete_object(node, Hash::default()).await, DeletionStatus::NotFound);
-    enlarge_disks(&cluster);
+    cluster.network.heal();
     let status = delete_object(node, file).await;
     assert!(matches!(status, DeletionStatus::UsedByJob(_)), "{status:?}");
 }
