@@ -92,8 +92,15 @@ impl<'a> Collector<'a> {
         (!batch.is_empty()).then_some(records)
     }
 
+    /// The members that have not answered this round, or have failed since.
     pub fn count_silent_nodes(&self) -> usize {
-        self.view.members().len() - self.exported_nodes.len()
+        let view = self.backup.get_view();
+        let has_answered = |node| {
+            self.exported_nodes.contains(&node)
+                && view.is_up(node)
+                && self.backup.transport.is_reachable(node)
+        };
+        view.members().iter().filter(|member| !has_answered(member.index)).count()
     }
 
     /// Fails unless the records that were read include all that were acknowledged before the round.

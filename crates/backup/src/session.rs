@@ -123,7 +123,7 @@ impl<'a> Session<'a> {
         let completeness = collector.check_completeness().await;
         self.upload_objects().await?;
         let lost_object_count = match completeness {
-            Ok(()) => self.count_lost_objects(collector.count_silent_nodes()).await,
+            Ok(()) => self.count_lost_objects(&collector).await,
             Err(error) => Err(error),
         };
         let lost_object_count = match lost_object_count {

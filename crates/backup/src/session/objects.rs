@@ -1,6 +1,7 @@
 //! Has the nodes upload each object that a tenant may read, and that the backup lacks.
 
 use super::Session;
+use crate::collector::Collector;
 use crate::format::{PART_BYTES, Segment};
 use crate::segments::UploadSegment;
 use crate::{BackupError, Result};
@@ -152,15 +153,15 @@ impl Session<'_> {
 
     /// Fails unless each unreadable object is lost. One that was removed after the round's control state
     /// is not, so a later state must be saved instead.
-    pub(super) async fn count_lost_objects(&mut self, silent_node_count: usize) -> Result<u64> {
+    pub(super) async fn count_lost_objects(&mut self, collector: &Collector<'_>) -> Result<u64> {
         let unreadable = &self.objects.unreadable;
         if let Some(&hash) = unreadable.keys().next() {
             let count = unreadable.len();
             let error = BackupError::Unavailable(format!("{count} objects are unreadable: {hash}"));
             let hashes = unreadable.keys().copied().collect();
             let mut missing_hashes = self.backup.replication.find_missing_objects(hashes).await;
-            // Fewer nodes cannot hide an object that has all its replicas or shards.
-            if silent_node_count >= hashfold_model::REPLICA_COUNT {
+            // Counted after the search. Fewer nodes cannot hide an object that has all its replicas or shards.
+            if collector.count_silent_nodes() >= hashfold_model::REPLICA_COUNT {
                 let lost_hashes = self.backup.replication.find_lost_objects(&missing_hashes).await;
                 missing_hashes.retain(|hash| lost_hashes.contains(hash));
             }

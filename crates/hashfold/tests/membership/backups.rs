@@ -9,7 +9,7 @@ use crate::common::{
     Cluster, CommandOutput, HttpResponse, Workspace, generate_bytes, get_count, get_text,
     run_command, send_request, wait_until,
 };
-use hashfold_model::Hash;
+use hashfold_model::{ClusterView, Hash, Member};
 use serde_json::{Value, json};
 
 const URL: &str = "s3://data/backup";
@@ -363,4 +363,35 @@ fn a_backup_after_a_loss_continues_while_a_node_is_down() {
     wait_until("a round with lost objects", || {
         read_status(&source)["lost_object_count"].as_u64() > Some(0)
     });
+}
+
+#[test]
+fn a_round_does_not_skip_the_objects_of_nodes_that_fail_during_it() {
+    let bucket = Bucket::start();
+    let source = bucket.start_cluster(7);
+    for seed in 0..500 {
+        source.workspace.write_file(&format!("tree/{seed}"), generate_bytes(100, seed));
+    }
+    source.expect_success(&["put", "tree"]);
+    let (sender, refusals) = std::sync::mpsc::channel();
+    bucket.server.inject_faults(move |head| {
+        let is_upload = head.starts_with("PUT") && head.contains("/objects/");
+        (is_upload && sender.send(()).is_ok())
+            .then(|| Fault::Respond("503 Service Unavailable", String::new(), String::new()))
+    });
+    bucket.run_command(&source, &["backup", "start", URL]).expect_status(0);
+    wait_until("an upload of objects", || refusals.try_recv().is_ok());
+    let view = ClusterView::new(1, (0..7).map(Member::new_voter).collect());
+    let driver = view.select_holders(0)[0] as usize;
+    source.kill_nodes(&[1, 2, 3].map(|offset| (driver + offset) % 7));
+    drop(refusals);
+    let mut status = Value::Null;
+    wait_until("the end of the round", || {
+        status = read_status(&source);
+        !status["complete_through_ms"].is_null()
+            || ["are unreadable", "may be only"]
+                .iter()
+                .any(|t| status["error"].to_string().contains(t))
+    });
+    assert_eq!(get_count(&status, "lost_object_count"), 0, "{status}");
 }
