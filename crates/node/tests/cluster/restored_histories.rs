@@ -76,7 +76,9 @@ async fn a_surviving_disk_gives_a_new_tenant_nothing_of_a_forgotten_one() {
 #[tokio::test(start_paused = true)]
 async fn a_surviving_disk_undoes_no_deletion_and_keeps_its_other_uploads() {
     let (mut cluster, blobs) = (Cluster::start(5).await, create_blobs());
-    put_objects(cluster.get_gateway(), &blobs).await;
+    // The surviving disk has replicas of some.
+    let objects = blobs.iter().map(|blob| (blob.clone(), blob.handle().hash.get_prefix()));
+    cluster.get_gateway().retention.upload_objects(TENANT, objects.collect()).await.unwrap();
     let snapshots = copy_disks(&mut cluster, &[0, 1, 2, 3, 4]).await;
     for index in 0..30 {
         let node = cluster.get_gateway();
