@@ -56,7 +56,8 @@ fn replace_shared_ports(directory: &mut ClusterDirectory) -> Result<()> {
         directory.save()?;
     }
     if origin != DirectoryOrigin::SamePath {
-        directory.save_origin(may_be_copy)?;
+        let is_new = !directory.nodes.iter().any(|node| has_store(directory, node.index));
+        directory.save_origin(may_be_copy || is_new)?;
     }
     Ok(())
 }
