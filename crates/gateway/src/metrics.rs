@@ -148,6 +148,7 @@ fn register_worker_metrics(registry: &mut Registry, node: &Node) {
         registry,
         &[
             ("executions", "Steps run, repetitions included", load.execution_count),
+            ("copied_executions", "Executions that repeated a stalled one", load.copy_count),
             ("preemptions", "Executions cancelled to free a slot or memory", load.preemption_count),
             ("execution_timeouts", "Executions retried after their timeout", load.timeout_count),
             (

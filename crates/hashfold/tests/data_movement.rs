@@ -73,7 +73,12 @@ fn live_values_of_many_times_the_caches_are_computed_once() {
     let output = cluster.expect_success(&["run", "graph.jsonl"]);
     check_outputs(&output, &cluster.workspace, "graph.jsonl", Retention::Outputs);
     let step_count = SERIES_COUNT * (2 * MONTH_COUNT + 2);
-    assert_eq!(cluster.sum_metric("hashfold_executions_total"), step_count as u64);
+    // A busy machine stalls executions, which are then copied. Nothing else may be repeated.
+    common::wait_until("every execution to end", || cluster.sum_metric("hashfold_slots_busy") == 0);
+    let [execution_count, copy_count] = ["executions", "copied_executions"]
+        .map(|name| cluster.sum_metric(&format!("hashfold_{name}_total")));
+    let expected = step_count as u64..=step_count as u64 + copy_count;
+    assert!(expected.contains(&execution_count), "{execution_count} is not in {expected:?}");
 }
 
 #[test]

@@ -245,7 +245,8 @@ async fn monitor_nodes(cluster: Arc<Cluster>) {
     /// beside the corrupting one.
     const MIN_UNDECIDED_TIME: Duration = Duration::from_secs(15);
 
-    let (mut opening_times, mut has_overdue_arbitration) = (BTreeMap::new(), false);
+    // The first so many suspects were added while such an arbitration was open.
+    let (mut opening_times, mut was_overdue, mut excused_count) = (BTreeMap::new(), false, 0);
     loop {
         let mut nodes = cluster.list_running_nodes();
         let shard_count = nodes.iter().map(|node| node.store().get_usage().shard_count).sum();
@@ -260,21 +261,24 @@ async fn monitor_nodes(cluster: Arc<Cluster>) {
             return cluster.checker.report_violation(Promise::Isolation, description);
         }
         let corrupting_node = cluster.settings.corruption.map(|(index, _)| index);
+        let mut is_overdue = nodes.is_empty() && was_overdue;
+        for key in nodes.iter().flat_map(|node| node.control().list_open_arbitrations()) {
+            let opened_at = *opening_times.entry(key).or_insert_with(Instant::now);
+            is_overdue |= opened_at.elapsed() >= MIN_UNDECIDED_TIME;
+        }
+        let may_doubt = std::mem::replace(&mut was_overdue, is_overdue) || is_overdue;
         for node in &nodes {
             let faults = node.control().subscribe_faults().borrow().clone();
-            let open_keys = node.control().list_open_arbitrations();
-            for key in open_keys {
-                let opened_at = *opening_times.entry(key).or_insert_with(Instant::now);
-                has_overdue_arbitration |= opened_at.elapsed() >= MIN_UNDECIDED_TIME;
+            let suspects = faults.suspects();
+            if may_doubt && suspects.iter().any(|(index, _)| Some(*index) == corrupting_node) {
+                excused_count = suspects.len().max(excused_count);
             }
-            let may_doubt_all = has_overdue_arbitration
-                && faults.suspects().iter().any(|(index, _)| Some(*index) == corrupting_node);
-            let suspects = faults.suspects().iter().zip(faults.iterate_proven_suspects());
-            let mut suspects = suspects.filter(|((index, _), proven)| {
-                *index != hashfold_control::NO_NODE && (proven.is_some() || !may_doubt_all)
+            let suspects = suspects.iter().zip(faults.iterate_proven_suspects()).enumerate();
+            let mut suspects = suspects.filter_map(|(ordinal, ((index, _), proven))| {
+                let is_excused = proven.is_none() && ordinal < excused_count;
+                (*index != hashfold_control::NO_NODE && !is_excused).then_some(*index)
             });
-            if let Some(((index, _), _)) = suspects.find(|((n, _), _)| Some(*n) != corrupting_node)
-            {
+            if let Some(index) = suspects.find(|index| Some(*index) != corrupting_node) {
                 let description = format!("node {index} is suspect, but corrupts nothing");
                 return cluster.checker.report_violation(Promise::Doubt, description);
             }

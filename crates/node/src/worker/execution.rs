@@ -415,6 +415,7 @@ impl Worker {
         let Attempt { mut continuation, ending, is_local, executing, waiting } = attempt;
         state.queue.add_execution_time(&task, executing, waiting);
         state.execution_count += 1;
+        state.copy_count += u64::from(task.is_copy);
         state.executing_time += executing;
         match ending {
             Ending::Outcome { outcome, diagnostic } => {

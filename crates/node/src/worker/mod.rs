@@ -119,6 +119,7 @@ struct State {
     polling_credit: i32,
     is_closed: bool,
     execution_count: u64,
+    copy_count: u64,
     executing_time: Duration,
     timeout_count: u64,
     preemption_count: u64,
@@ -134,6 +135,8 @@ pub struct WorkerLoad {
     pub running_step_count: u32,
     pub runnable_step_count: u64,
     pub execution_count: u64,
+    /// The executions that repeated a stalled one of another worker.
+    pub copy_count: u64,
     pub executing_time: Duration,
     pub timeout_count: u64,
     /// Executions that were cancelled to free their slot, thread or memory.
@@ -220,6 +223,7 @@ impl Worker {
                 polling_credit: 0,
                 is_closed: false,
                 execution_count: 0,
+                copy_count: 0,
                 executing_time: Duration::ZERO,
                 timeout_count: 0,
                 preemption_count: 0,
@@ -292,6 +296,7 @@ impl Worker {
             running_step_count: state.executions.count_occupied_slots(),
             runnable_step_count: state.queue.count_runnable_steps() as u64,
             execution_count: state.execution_count,
+            copy_count: state.copy_count,
             executing_time: state.executing_time,
             timeout_count: state.timeout_count,
             preemption_count: state.preemption_count,

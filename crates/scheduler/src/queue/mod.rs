@@ -98,6 +98,7 @@ pub struct Task<D: QueueData> {
     pub is_returned: bool,
     pub requires_bytes: bool,
     pub timeout_count: u8,
+    pub is_copy: bool,
     pub continuation: Option<Box<D::Continuation>>,
 }
 

@@ -468,6 +468,7 @@ impl<D: QueueData> RunEditor<'_, D> {
             is_returned,
             requires_bytes,
             timeout_count,
+            is_copy,
             ..
         } = queued.assigned;
         let edges = &queued.assigned.edges;
@@ -512,6 +513,7 @@ impl<D: QueueData> RunEditor<'_, D> {
             is_returned,
             requires_bytes,
             timeout_count,
+            is_copy,
             continuation: None,
         })
     }
