@@ -1,6 +1,7 @@
 //! Sends single HTTP requests to nodes.
 
 mod retries;
+mod transfers;
 
 use crate::api::{ErrorBody, ErrorCode, binary};
 use crate::{ClientError, ClientOptions, Result};
@@ -121,6 +122,7 @@ pub(crate) struct Connection {
     holders: Mutex<HashMap<String, Arc<Endpoint>>>,
     may_have_running_node: AtomicBool,
     retry_timeout: Duration,
+    transfers: transfers::Transfers,
 }
 
 /// Trusts the CA certificate of `options`, or else the system's certificates.
@@ -182,6 +184,7 @@ impl Connection {
             endpoints,
             holders: Mutex::default(),
             may_have_running_node: false.into(),
+            transfers: Default::default(),
             retry_timeout: options.retry_timeout,
         })
     }

@@ -65,6 +65,7 @@ impl Connection {
         };
         Retries {
             connection: self,
+            is_transfer,
             holders: holder_urls.iter().filter_map(find_holder).collect(),
             probe_interval: if is_transfer { TRANSFER_PROBE_INTERVAL } else { PROBE_INTERVAL },
             probe_timeout: if is_transfer { TRANSFER_PROBE_TIMEOUT } else { PROBE_TIMEOUT },
@@ -100,6 +101,7 @@ impl Connection {
 /// The retry state of one request.
 pub(crate) struct Retries<'a> {
     connection: &'a Connection,
+    is_transfer: bool,
     holders: Vec<Arc<Endpoint>>,
     probe_interval: Duration,
     probe_timeout: Duration,
@@ -136,6 +138,10 @@ impl Retries<'_> {
         endpoint: &Arc<Endpoint>,
         attempt: impl Future<Output = Result<T, AttemptError>>,
     ) -> Result<Option<T>> {
+        let (transfers, is_transfer) = (&self.connection.transfers, self.is_transfer);
+        let attempt = async {
+            if is_transfer { transfers.run_transfer(attempt).await } else { attempt.await }
+        };
         let result = tokio::select! {
             biased;
             result = attempt => result,
@@ -152,6 +158,8 @@ impl Retries<'_> {
                 (error, self.record_failure(endpoint, retry_after))
             }
             Err(AttemptError::Client(error @ ClientError::Overloaded { retry_after, .. })) => {
+                self.first_failure_at
+                    .take_if(|time| is_transfer && transfers.has_progressed_since(*time));
                 (error, retry_after.max(INITIAL_DELAY))
             }
             Err(AttemptError::Client(error)) => return Err(error),
@@ -205,6 +213,40 @@ impl Retries<'_> {
 mod tests {
     use super::*;
     use crate::ClientOptions;
+
+    #[tokio::test(start_paused = true)]
+    async fn refused_transfer_waits_only_while_another_one_runs() {
+        const TRANSFER_TIME: Duration = Duration::from_secs(600);
+        let options = ClientOptions::new(vec!["http://node.invalid".into()], "token".into());
+        let (connection, start_time) = (Connection::new(&options).unwrap(), Instant::now());
+        let start_transfer = || {
+            let mut retries = connection.start_retries(&[], true);
+            retries.probe_interval = 2 * TRANSFER_TIME;
+            (retries.select_endpoint(), retries)
+        };
+        let admitted = async {
+            let (endpoint, mut retries) = start_transfer();
+            let attempt = async {
+                sleep(TRANSFER_TIME).await;
+                Ok(())
+            };
+            retries.run_attempt(&endpoint, attempt).await.unwrap();
+        };
+        let run_refused = async || {
+            let (endpoint, mut retries) = start_transfer();
+            let refuse = async || {
+                sleep(Duration::from_secs(10)).await;
+                let error =
+                    ClientError::Overloaded { message: String::new(), retry_after: MAX_DELAY };
+                Err::<(), _>(AttemptError::Client(error))
+            };
+            while retries.run_attempt(&endpoint, refuse()).await.is_ok() {
+                assert!(start_time.elapsed() < 2 * TRANSFER_TIME, "refusals count as progress");
+            }
+            assert!(start_time.elapsed() > TRANSFER_TIME);
+        };
+        tokio::join!(admitted, run_refused(), run_refused());
+    }
 
     #[tokio::test(start_paused = true)]
     async fn silent_holders_are_tried_once_before_the_other_nodes() {
