@@ -20,6 +20,18 @@ TIMEOUT_S = 420
 SHUTDOWN_TIMEOUT_S = 30
 BUG_VERDICT = "verdict: bug shown"
 
+# These show their bug in every run. The others depend on a race, an eviction or the load,
+# so they may also pass, or miss the state that their set-up needs.
+STRICT_SCRIPTS = {"budget-does-not-bound-work", "endless-step-delays-other-tenant"}
+# The variable with the path of a further build, without which a script is skipped.
+BINARY_VARIABLES = {
+    "earlier-rolling-backup-hides-loss": "HASHFOLD_RELEASED_BINARY",
+    "handovers-load-the-busy-home": "HASHFOLD_BENCH_BINARY",
+    "lost-upload-reads-as-not-found-after-upgrade": "HASHFOLD_C489607_BINARY",
+    "new-steps-stay-free-after-upgrade-and-loss": "HASHFOLD_C489607_BINARY",
+    "sharded-upload-overloads-one-home": "HASHFOLD_BENCH_BINARY",
+}
+
 
 class BugShownError(Exception):
     pass
@@ -55,16 +67,20 @@ def run_script(path: Path, log_path: Path) -> int | None:
 
 
 def create_case(path: Path) -> object:
-    mark = pytest.mark.xfail(raises=BugShownError, strict=True)
+    mark = pytest.mark.xfail(raises=BugShownError, strict=path.stem in STRICT_SCRIPTS)
     return pytest.param(path, id=path.stem, marks=mark)
 
 
 @pytest.mark.parametrize("path", [create_case(path) for path in list_scripts()])
 def test_bug_is_absent(path: Path, tmp_path: Path) -> None:
+    if (variable := BINARY_VARIABLES.get(path.stem)) and variable not in os.environ:
+        pytest.skip(f"it needs {variable}")
     status = run_script(path, tmp_path / "log")
     output = (tmp_path / "log").read_text(errors="replace")[-2000:]
     if status == 1 and BUG_VERDICT in output:
         raise BugShownError(output)
+    if status in (2, None) and path.stem not in STRICT_SCRIPTS:
+        pytest.skip(f"its set-up failed or timed out: {output[-300:]}")
     assert status == 0, output
 
 

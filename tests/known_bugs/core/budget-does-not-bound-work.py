@@ -4,6 +4,10 @@ A finite step measures the CPU time of its price. That price is then the budget 
 slots. With --control, the job has one endless step.
 """
 
+import sys
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from cluster_library import Cluster, print_log, run_main
 
 SLOT_COUNT = 8

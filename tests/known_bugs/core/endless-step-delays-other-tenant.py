@@ -5,8 +5,11 @@ The endless step holds 500 MB of a node's 671 MB. For 100 s, another tenant runs
 250 MB, which is within its share. With --control, the endless step allocates nothing.
 """
 
+import sys
 import time
+from pathlib import Path
 
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from cluster_library import Cluster, create_job_id, print_log, run_main
 
 DURATION_S, MAX_LATENCY_S = 100, 5
