@@ -75,3 +75,17 @@ fail; and churn and single cut links in clusters of over 128 nodes.
 
 - If three holders of a job's outputs become silent just before it ends, the first `wait` checks the outputs only once its node has noticed that.
 - A hedge does not cancel the reply that is queued on the reader's link. If the queued copies take over 15 s, the read times out, and a download answers `unavailable`.
+
+## From the independent tests of `02806574` and of its fixes
+
+Each was seen at most once, or found by reading.
+
+- A load with lazy graphs that was stopped early reported five unfinished jobs and two undercharges. Neither was examined.
+- With four of seven disks below half of their reserve, `eval`, `verify` and small deletions are refused too.
+- After four drains of striped data, one pending repair blocked `ok-to-stop` for 50 s.
+- `awaits-wait-for-down-node`: `remove_ended_awaits` keeps the entries of a node that answers, although the view has it down.
+- `JobSettings::from_spec` panics on settings of an unknown version, and the applier retries an undecodable entry indefinitely.
+- A recipient's delayed decline can undo a later share. A tree of borrowed entries may bypass the restriction on refs.
+- A backup's pages have no memory budget, a driver that alone cannot reach the bucket is never replaced, and `--take-over` fences before it verifies.
+- With lazy bins, `any`, `sum` and `count` give `float64`. `y = x = array.data; y += 1` leaves `x` unchanged. A GeoTIFF band's `_Unsigned` is ignored.
+- `diff --values` omits variables in memory, and reports equal values in other chunks as changed.
