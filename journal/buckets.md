@@ -61,7 +61,7 @@ objects. One node does its work, so send requests to all nodes. A node runs 8 tr
 | `POST /v1/buckets/list` | `prefix`, `is_recursive`, `page_token` | One page: `objects`, `directories` and the next `page_token`. |
 | `POST /v1/buckets/describe` | `keys` | An object or `null` for each key. |
 | `POST /v1/buckets/read` | `object`, `offset`, `length` | At most 16 MiB of the object, which is not stored. |
-| `POST /v1/buckets/ingest` | `objects`, and optionally `is_input`, an [`epoch`](http-api.md) and a `position`, as for an upload | `hash` and `size` of each. |
+| `POST /v1/buckets/ingest` | `objects`, and optionally `is_input`, an [`epoch`](../docs/http-api.md) and a `position`, as for an upload | `hash` and `size` of each. |
 | `POST /v1/buckets/write` | `writes`, each with `key`, `hash`, and optionally `offset`, `length`, `gzip_level`, `condition` and `is_immutable`; optionally `lease` and `returns_sizes` | Nothing, or each object's size. |
 | `POST /v1/buckets/lease` | No `bucket`; optionally `lease` | A token for a new lease, or the next token of the given one. |
 | `POST /v1/buckets/create` | `key`, and a `text` of at most 4 KiB | Nothing, or 409 if the key has other contents. |

@@ -61,3 +61,8 @@ The backup missed two targets: a 2% change of a graph without data uploads 16% i
 - **Slow nodes** keep their roles as leader, coordinator or owner. The history check's slow nodes were never named as outliers, so that path was not exercised.
 - **Upgrades** [ran on real processes](changed-checks.md#upgrades-on-real-processes) from four earlier releases, but not from `84dff27`. No fixture has the present kernels' computation hashes.
 - **Lazy arrays** lack `argsort`, `searchsorted`, `rolling_exp` and indexing by a lazy array ([the list](whole-analyses.md#what-still-fails)).
+
+## What a later run showed
+
+Of the 117 scripts that were written against `84dff27`, this commit passes `hedged-reads-wait-for-each-other`, `stale-broadcast-trees-stall-every-job` and
+`successor-waits-for-its-own-partition`. The whole set was not run on it, so others may pass too. It could [not open the data of `84dff27`](bugs/data-of-84dff27-does-not-open.md).
