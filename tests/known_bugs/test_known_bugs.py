@@ -20,9 +20,17 @@ TIMEOUT_S = 420
 SHUTDOWN_TIMEOUT_S = 30
 BUG_VERDICT = "verdict: bug shown"
 
-# These show their bug in every run. The others depend on a race, an eviction or the load,
+# These show their bug in every run. The others may depend on a race, an eviction or the load,
 # so they may also pass, or miss the state that their set-up needs.
-STRICT_SCRIPTS = {"budget-does-not-bound-work", "endless-step-delays-other-tenant"}
+STRICT_SCRIPTS = {
+    "awaited-step-is-not-shared",
+    "budget-does-not-bound-work",
+    "empty-strings-make-store-unreadable",
+    "endless-step-delays-other-tenant",
+    "killed-deferred-write-leaves-template",
+    "paid-descendant-keeps-unshared-step-free",
+    "recipient-evaluation-charges-owner",
+}
 # The variable with the path of a further build, without which a script is skipped.
 BINARY_VARIABLES = {
     "earlier-rolling-backup-hides-loss": "HASHFOLD_RELEASED_BINARY",

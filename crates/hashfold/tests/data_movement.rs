@@ -77,7 +77,7 @@ fn live_values_of_many_times_the_caches_are_computed_once() {
     common::wait_until("every execution to end", || cluster.sum_metric("hashfold_slots_busy") == 0);
     let [execution_count, copy_count] = ["executions", "copied_executions"]
         .map(|name| cluster.sum_metric(&format!("hashfold_{name}_total")));
-    let expected = step_count as u64..=step_count as u64 + copy_count;
+    let expected = step_count as u64..=step_count as u64 + copy_count.min(step_count as u64 / 100);
     assert!(expected.contains(&execution_count), "{execution_count} is not in {expected:?}");
 }
 
