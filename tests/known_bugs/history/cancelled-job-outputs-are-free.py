@@ -5,7 +5,7 @@ Every output is one execution. The control cancels only after the job's status c
 """
 
 from history_library import *
-from workload import hash_blob
+from workload_library import hash_blob
 
 OUTPUT_COUNT, DELAYS_S = 200, [0.02, 0.05, 0.1, 0.2, 0.4, 0.8]
 

@@ -5,7 +5,9 @@ By default the step's value has left the caches. With `--node-down`, the node th
 
 import sys
 import time
+from pathlib import Path
 
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from cluster_library import Cluster, print_log, run_main
 from jobs_library import (
     NODE_ARGUMENTS,

@@ -7,7 +7,7 @@ restores a backup of the stopped cluster.
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent))
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from cluster_library import print_log, run_main
 from leads_library import LeadsCluster
 

@@ -14,7 +14,7 @@ import dask.array
 import numpy
 import xarray
 
-sys.path.insert(0, str(Path(__file__).resolve().parent))
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from cluster_library import print_log, run_main
 from leads_library import LeadsCluster
 

@@ -5,9 +5,12 @@ node gets SIGSTOP for 12 ms of every 20 ms. `--control` observes the same nodes 
 """
 
 import statistics
+import sys
 import threading
 import time
+from pathlib import Path
 
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from cluster_library import print_log, run_main
 from scale_library import (
     create_large_cluster,

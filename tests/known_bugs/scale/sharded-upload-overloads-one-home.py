@@ -7,7 +7,10 @@ that a node's disk cache shows the bytes whose home it is. Each series is upload
 
 import os
 import statistics
+import sys
+from pathlib import Path
 
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from cluster_library import print_log, run_main
 from scale_library import (
     create_large_cluster,
