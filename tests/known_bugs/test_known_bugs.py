@@ -37,7 +37,6 @@ BINARY_VARIABLES = {
     "handovers-load-the-busy-home": "HASHFOLD_BENCH_BINARY",
     "lost-upload-reads-as-not-found-after-upgrade": "HASHFOLD_C489607_BINARY",
     "new-steps-stay-free-after-upgrade-and-loss": "HASHFOLD_C489607_BINARY",
-    "sharded-upload-overloads-one-home": "HASHFOLD_BENCH_BINARY",
 }
 
 

@@ -4,9 +4,15 @@
 //! Other objects arrive in order of first use, and go to the least loaded node a *run* at a time. A
 //! run has one key, so that a step's inputs and those of neighbouring steps share all their holders.
 
+#[cfg(test)]
+mod nightly_tests;
+
 use crate::LocalObject;
+use crate::api::{HomeLoad, HomeRequest, MAX_RESERVED_HOME_COUNT};
 use hashfold_model::{ClusterView, Graph, Hash, Location, Map, NodeIndex, NodeList, Position};
-use hashfold_scheduler::{Planner, PlanningState, Topology, ValueId, WorkerCapacity};
+use hashfold_scheduler::{
+    Planner, PlanningState, Topology, ValueId, WorkerCapacity, list_home_nodes,
+};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 
@@ -37,6 +43,80 @@ fn draw_seed(objects: &[LocalObject]) -> u64 {
     get_prefix(0).rotate_left(1) ^ get_prefix(objects.len() / 2)
 }
 
+/// The positions of an upload's blobs, which start at a node that is drawn from their hashes.
+pub struct UploadPlacement<'a> {
+    objects: &'a [LocalObject],
+    graph: Option<&'a Graph>,
+    view: &'a ClusterView,
+    first_node: NodeIndex,
+    positions: Vec<Position>,
+}
+
+impl<'a> UploadPlacement<'a> {
+    /// `graph` reads `objects`.
+    pub fn new(
+        objects: &'a [LocalObject],
+        graph: Option<&'a Graph>,
+        view: &'a ClusterView,
+    ) -> Self {
+        let first_node = draw_first_node(objects, view);
+        let positions = plan_upload(objects, graph, view, first_node);
+        Self { objects, graph, view, first_node, positions }
+    }
+
+    /// Describes the homes of the objects that are sent. Returns `None` if they are all workers.
+    pub fn create_home_request(
+        &self,
+        is_sent: impl Fn(&LocalObject) -> bool,
+    ) -> Option<HomeRequest> {
+        self.graph?;
+        let nodes = list_home_nodes(self.view);
+        let first_index = nodes.partition_point(|node| *node < self.first_node);
+        let (mut loads, mut home_count) = (vec![HomeLoad::default(); nodes.len()], 0);
+        for (object, position) in self.objects.iter().zip(&self.positions) {
+            let owner = self.view.find_ring_owner(*position)?;
+            let Ok(index) = nodes.binary_search(&owner) else { continue };
+            let offset = (index + nodes.len() - first_index) % nodes.len();
+            home_count = home_count.max(offset + 1);
+            if is_sent(object) {
+                loads[offset].size_bytes += object.handle.size;
+                loads[offset].object_count += 1;
+            }
+        }
+        loads.truncate(home_count);
+        (home_count < nodes.len() && home_count <= MAX_RESERVED_HOME_COUNT)
+            .then(|| HomeRequest { seed: draw_seed(self.objects), loads })
+    }
+
+    /// `first_node` replaces the drawn one.
+    pub fn into_positions(self, first_node: Option<NodeIndex>) -> Vec<Position> {
+        match first_node.filter(|node| *node != self.first_node) {
+            Some(node) => plan_upload(self.objects, self.graph, self.view, node),
+            None => self.positions,
+        }
+    }
+}
+
+fn list_holder_nodes(view: &ClusterView) -> Vec<NodeIndex> {
+    let holders = view.members().iter().filter(|member| member.can_hold_replicas());
+    holders.map(|member| member.index).collect()
+}
+
+fn draw_first_node(objects: &[LocalObject], view: &ClusterView) -> NodeIndex {
+    let nodes = list_holder_nodes(view);
+    draw_seed(objects).checked_rem(nodes.len() as u64).map_or(0, |index| nodes[index as usize])
+}
+
+fn plan_upload(
+    objects: &[LocalObject],
+    graph: Option<&Graph>,
+    view: &ClusterView,
+    first_node: NodeIndex,
+) -> Vec<Position> {
+    let homes = graph.map(|graph| plan_homes(graph, objects, view, first_node));
+    plan_positions(objects, &homes.unwrap_or_default(), view, first_node)
+}
+
 /// The sizes of a graph's objects, which have no holders yet.
 struct UnplacedObjects(Vec<Option<Location>>);
 
@@ -62,12 +142,13 @@ fn select_home_workers(
 }
 
 /// The homes of those of `objects` that few steps of `graph` name.
-pub fn plan_homes(
+fn plan_homes(
     graph: &Graph,
     objects: &[LocalObject],
     view: &ClusterView,
+    first_node: NodeIndex,
 ) -> Map<Hash, NodeIndex> {
-    let members = view.members().iter().filter(|m| m.can_hold_replicas() && m.can_execute());
+    let members = list_home_nodes(view).into_iter().filter_map(|node| view.find_member(node));
     let workers: Vec<_> =
         members.map(|m| WorkerCapacity { node: m.index, slot_count: m.slot_count }).collect();
     let mut homes = Map::default();
@@ -79,8 +160,7 @@ pub fn plan_homes(
     let state = UnplacedObjects(graph.objects().iter().map(describe).collect());
     let outputs = graph.labels().iterate_outputs().map(|label| label.step);
     let topology = Topology::new(graph, &outputs.collect::<Vec<_>>());
-    let first_index = (draw_seed(objects) % workers.len() as u64) as usize;
-    let first_node = workers[first_index].node;
+    let first_index = workers.partition_point(|worker| worker.node < first_node);
     let planner = Planner {
         graph,
         topology: &topology,
@@ -132,18 +212,19 @@ fn split_runs<'a>(
 }
 
 /// Returns a position for each of `objects`, which are blobs.
-pub fn plan_positions(
+fn plan_positions(
     objects: &[LocalObject],
     homes: &Map<Hash, NodeIndex>,
     view: &ClusterView,
+    first_node: NodeIndex,
 ) -> Vec<Position> {
-    let holders = view.members().iter().filter(|member| member.can_hold_replicas());
-    let mut nodes: Vec<NodeIndex> = holders.map(|member| member.index).collect();
+    let mut nodes = list_holder_nodes(view);
     let mut positions: Vec<Position> = objects.iter().map(|o| o.handle.hash.get_prefix()).collect();
-    let Some(rotation) = draw_seed(objects).checked_rem(nodes.len() as u64) else {
+    if nodes.is_empty() {
         return positions;
-    };
-    nodes.rotate_left(rotation as usize);
+    }
+    let first_index = nodes.partition_point(|node| *node < first_node);
+    nodes.rotate_left(first_index);
     let total_weight: u64 = objects.iter().map(get_weight).sum();
     let node_weight = total_weight / nodes.len() as u64;
     let shard_home_weight = (total_weight / MIN_HOME_COUNT as u64).min(HOME_BYTES);
@@ -230,6 +311,14 @@ mod tests {
         (0..count).map(create_object).collect()
     }
 
+    fn place_objects(
+        objects: &[LocalObject],
+        graph: Option<&Graph>,
+        view: &ClusterView,
+    ) -> Vec<Position> {
+        UploadPlacement::new(objects, graph, view).into_positions(None)
+    }
+
     fn count_replicas(positions: &[Position], view: &ClusterView) -> Vec<usize> {
         let mut counts = vec![0; view.members().len()];
         let holders = positions.iter().flat_map(|position| view.select_holders(*position));
@@ -241,8 +330,7 @@ mod tests {
     fn inputs_of_a_step_share_holders_and_the_load_is_even() {
         for node_count in [5, 8, 50] {
             let view = create_view(node_count);
-            let positions =
-                plan_positions(&create_objects(24_000, 64 << 10, 12), &Map::default(), &view);
+            let positions = place_objects(&create_objects(24_000, 64 << 10, 12), None, &view);
             assert!(positions.chunks(12).all(|inputs| inputs.iter().all(|at| *at == inputs[0])));
             let run_count = positions.chunk_by(|first, second| first == second).count();
             assert!(run_count <= 16 * node_count as usize, "{run_count} runs");
@@ -255,8 +343,7 @@ mod tests {
     #[test]
     fn inputs_of_a_wide_step_spread_over_all_nodes() {
         let view = create_view(100);
-        let positions =
-            plan_positions(&create_objects(2000, 64 << 20, 2000), &Map::default(), &view);
+        let positions = place_objects(&create_objects(2000, 64 << 20, 2000), None, &view);
         assert!(count_replicas(&positions, &view).iter().all(|count| (40..80).contains(count)));
     }
 
@@ -264,7 +351,7 @@ mod tests {
     fn inputs_beyond_the_share_of_their_home_stay_in_long_runs() {
         let (view, objects) = (create_view(100), create_objects(1000, 156 << 10, 1));
         let homes = objects.iter().map(|object| (object.handle.hash, 7)).collect();
-        let positions = plan_positions(&objects, &homes, &view);
+        let positions = plan_positions(&objects, &homes, &view, draw_first_node(&objects, &view));
         let holders: Vec<_> = positions.iter().map(|at| view.select_holders(*at)[0]).collect();
         assert_eq!(holders.chunk_by(|first, second| first == second).count(), 10);
     }
@@ -297,8 +384,8 @@ mod tests {
             [(240, 80 << 10, 8), (240, 4 << 20, 30), (30_720, 1, 240)]
         {
             let objects = create_objects(count, size, 1);
-            let homes = plan_homes(&create_chains(&objects, objects.len()), &objects, &view);
-            let positions = plan_positions(&objects, &homes, &view);
+            let positions =
+                place_objects(&objects, Some(&create_chains(&objects, objects.len())), &view);
             let mut holders: Vec<_> =
                 positions.iter().map(|at| view.select_holders(*at)[0]).collect();
             holders.dedup();
@@ -310,8 +397,7 @@ mod tests {
     #[test]
     fn inputs_of_a_chain_share_their_first_holder() {
         let (view, objects) = (create_view(8), create_objects(400, 1 << 20, 1));
-        let homes = plan_homes(&create_chains(&objects, 8), &objects, &view);
-        let positions = plan_positions(&objects, &homes, &view);
+        let positions = place_objects(&objects, Some(&create_chains(&objects, 8)), &view);
         let mut holders: Vec<_> = positions.iter().map(|at| view.select_holders(*at)[0]).collect();
         assert_eq!(holders[8..], holders[..392]);
         holders[..8].sort_unstable();
@@ -322,7 +408,7 @@ mod tests {
     fn an_empty_view_falls_back_to_content_hashes() {
         let objects = create_objects(1, 10, 1);
         assert_eq!(
-            plan_positions(&objects, &Map::default(), &create_view(0)),
+            place_objects(&objects, None, &create_view(0)),
             [objects[0].handle.hash.get_prefix()]
         );
     }

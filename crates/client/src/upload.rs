@@ -4,13 +4,13 @@
 //! declared hash, so a file that changes in between is refused, never stored under a wrong hash.
 
 use crate::api::binary::{self, MAX_HASH_COUNT};
-use crate::api::{ErrorCode, MAX_BATCHED_BLOB_BYTES, UploadEntry};
+use crate::api::{ErrorCode, HomeRecord, HomeRequest, MAX_BATCHED_BLOB_BYTES, UploadEntry};
 use crate::buckets::resolve_path;
 use crate::client::{run_blocking, run_concurrently};
 use crate::connection::{AttemptError, Body, Request, read_body};
 use crate::graph_file::{GraphFile, Retention};
 use crate::local_object::{HashedPath, convert_read_error, hash_paths};
-use crate::placement::{plan_homes, plan_positions};
+use crate::placement::UploadPlacement;
 use crate::{Client, ClientError, LocalObject, Progress, Result, Source};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
@@ -278,8 +278,12 @@ impl Client {
         let graph = graph.filter(|_| total_bytes >= MIN_PLANNED_BYTES);
         // An error in the graph is reported when it is submitted.
         let graph = graph.and_then(|file| file.clone().into_graph(Retention::Outputs).ok());
-        let homes = graph.map(|graph| plan_homes(&graph, &blobs, &view)).unwrap_or_default();
-        let positions = plan_positions(&blobs, &homes, &view);
+        let placement = UploadPlacement::new(&blobs, graph.as_ref(), &view);
+        let first_node = match placement.create_home_request(is_missing) {
+            Some(request) => self.reserve_homes(&request).await?,
+            None => None,
+        };
+        let positions = placement.into_positions(first_node);
         let blobs = blobs.into_iter().zip(positions).filter(|(blob, _)| is_missing(blob)).collect();
         let batches = create_batches(blobs, &view, reaches_members);
         self.send_batches(batches, &query, CONCURRENT_REQUEST_COUNT).await?;
@@ -290,6 +294,16 @@ impl Client {
         });
         let batches = create_batches(trees.collect(), &ClusterView::default(), false);
         self.send_batches(batches, &query, 1).await
+    }
+
+    /// Returns the upload's first home, unless the cluster leaves that choice to the client.
+    async fn reserve_homes(&self, request: &HomeRequest) -> Result<Option<NodeIndex>> {
+        match self.send_json(Method::POST, "/v1/objects/homes", request).await {
+            Ok(HomeRecord { first_node }) => Ok(first_node),
+            // Earlier releases lack the route, and an upload does not depend on it.
+            Err(ClientError::Rejected(_)) => Ok(None),
+            Err(error) => Err(error),
+        }
     }
 
     async fn send_batches(

@@ -7,11 +7,16 @@ use axum::response::IntoResponse;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use bytes::Bytes;
-use hashfold_client::api::{DownloadEntry, ErrorBody, ErrorCode, JobOptions, binary};
+use hashfold_client::api::{
+    DownloadEntry, ErrorBody, ErrorCode, HomeLoad, HomeRecord, HomeRequest, JobOptions,
+    UploadEntry, binary,
+};
+use hashfold_client::graph_file::GraphFile;
 use hashfold_client::{Client, ClientError, ClientOptions};
-use hashfold_model::{Graph, Kind};
+use hashfold_model::{ClusterView, Graph, Kind, Member};
 use parking_lot::Mutex;
-use std::collections::HashMap;
+use serde_json::json;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::net::TcpListener;
@@ -208,5 +213,51 @@ async fn a_stream_receives_only_verified_bytes() {
         let result = client.write_blob(Kind::Blob.hash_bytes(&blob), file, &path).await;
         assert_eq!(result.is_ok(), expected_length == size, "{result:?}");
         assert!(std::fs::read(&path).unwrap() == blob[..expected_length], "size {size}");
+    }
+}
+
+#[tokio::test]
+async fn an_upload_starts_at_the_reserved_home_and_needs_no_reservation() {
+    let members = Vec::from_iter((0..64).map(Member::new_voter));
+    let view = ClusterView::new(0, members.clone());
+    let directory = tempfile::tempdir().unwrap();
+    let mut text = String::from("{\"name\": \"module\", \"text\": \"\"}\n");
+    for index in 0..8 {
+        let name = format!("input-{index}");
+        std::fs::write(directory.path().join(&name), vec![index; 1 << 18]).unwrap();
+        let step =
+            json!({"name": format!("step-{index}"), "procedure": "module", "inputs": [name]});
+        text += &format!("{}\n{step}\n", json!({"name": name, "file": name}));
+    }
+    for first_node in [Some(10), Some(60), None] {
+        let positions = Arc::new(Mutex::new(Vec::new()));
+        let recorded_positions = positions.clone();
+        let upload = async move |frame: Bytes| {
+            let (entries, _) = binary::decode_frame::<Vec<UploadEntry>>(frame).unwrap();
+            recorded_positions.lock().extend(entries.iter().map(|entry| entry.position));
+        };
+        let reserve = async move |Json(HomeRequest { loads, .. }): Json<HomeRequest>| {
+            assert_eq!(loads, [HomeLoad { size_bytes: 1 << 18, object_count: 1 }; 8]);
+            match first_node {
+                Some(_) => Json(HomeRecord { first_node }).into_response(),
+                None => create_error(ErrorCode::NotFound),
+            }
+        };
+        let status = json!({"node": 0, "members": members, "health": {}, "reports": []});
+        let router = Router::new()
+            .route("/v1/objects/missing", post(async |hashes: Bytes| hashes))
+            .route("/v1/cluster", get(Json(status)))
+            .route("/v1/storage/epoch", get(Json(json!({"epoch": 0}))))
+            .route("/v1/objects/homes", post(reserve))
+            .route("/v1/objects/upload", post(upload));
+        let client = create_client(vec![start_node(router).await], Duration::from_secs(60));
+        let mut graph = GraphFile::parse(text.as_bytes()).unwrap();
+        client.upload_files(&mut graph, directory.path()).await.unwrap();
+        let homes =
+            BTreeSet::from_iter(positions.lock().iter().map(|at| view.select_holders(*at)[0]));
+        assert_eq!(homes.len(), 8);
+        if let Some(first_node) = first_node {
+            assert_eq!(homes, (first_node..first_node + 8).map(|node| node % 64).collect());
+        }
     }
 }

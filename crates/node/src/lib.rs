@@ -67,6 +67,7 @@ pub struct NodeParts {
     pub worker: Worker,
     pub retention: Retention,
     pub jobs: Jobs,
+    home_ledger: parking_lot::Mutex<hashfold_scheduler::HomeLedger>,
 }
 
 deref_to_services!(NodeParts);
@@ -117,8 +118,10 @@ impl Node {
             worker,
             retention,
             jobs,
+            home_ledger: Default::default(),
         });
         node.register(|node, _, request| node.handle_health_request(request));
+        node.register(|node, _, request| node.serve_home_reservation(request));
         node.register(|node, _, request| node.services.clone().serve_locations(request));
         node.register(|node, _, request| node.services.clone().serve_lookups(request));
         node.register(|node, _, request| node.services.clone().report_speed(request));

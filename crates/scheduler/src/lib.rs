@@ -10,6 +10,7 @@
 mod aborts;
 mod bill;
 mod dispatch;
+mod home_ledger;
 mod ledger;
 mod messages;
 mod partition;
@@ -25,6 +26,7 @@ mod worker_set;
 
 pub use aborts::{AbortReason, RetryReason, StepAbort};
 pub use bill::{Bill, ProcedureTotals, WaivedTotals};
+pub use home_ledger::{HomeLedger, HomeLoad, MAX_RESERVED_HOME_COUNT, list_home_nodes};
 pub use ledger::{BlockStatements, Charge, Ledger, PaymentStatus, RecordedCost, Spending};
 pub use messages::{
     AssignedStep, Assignment, Binding, ExecutionMode, ExportDestination, FinishedStep, KnownValue,

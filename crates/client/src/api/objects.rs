@@ -1,6 +1,7 @@
 //! Bodies of the object routes.
 
-use hashfold_model::{Handle, Hash, JobId, Kind, Position};
+use hashfold_model::{Handle, Hash, JobId, Kind, NodeIndex, Position};
+pub use hashfold_scheduler::{HomeLoad, MAX_RESERVED_HOME_COUNT};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -33,6 +34,23 @@ pub struct UploadEntry {
     pub hash: Hash,
     pub length: u64,
     pub position: Position,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct HomeRequest {
+    /// Identifies the upload. A repeated request gets the same answer.
+    pub seed: u64,
+    /// The `size_bytes` and `object_count` that the upload stores on each of its consecutive homes.
+    #[schema(value_type = Vec<Object>)]
+    pub loads: Vec<HomeLoad>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+pub struct HomeRecord {
+    /// Without it, the client chooses.
+    #[schema(value_type = Option<u32>)]
+    pub first_node: Option<NodeIndex>,
 }
 
 /// An item of a download frame's header, which answers a non-empty prefix of the request.

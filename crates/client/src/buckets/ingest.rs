@@ -5,7 +5,7 @@ use super::decode_list;
 use super::dispatch::split_batches;
 use crate::api::{Bucket, BucketIngestRequest, BucketObject, ErrorCode, ObjectRecord};
 use crate::graph_file::{GraphFile, Retention};
-use crate::placement::{plan_homes, plan_positions};
+use crate::placement::UploadPlacement;
 use crate::upload::{MAX_UPLOAD_ATTEMPT_COUNT, MIN_PLANNED_BYTES};
 use crate::{Client, ClientError, LocalObject, Progress, Result, Source};
 use bytes::Bytes;
@@ -53,8 +53,7 @@ pub(super) fn plan_bucket_positions(
         files.iter().for_each(|file| graph.resolve_file(file.line, derive_placeholder(file.path)));
         graph.into_graph(Retention::Outputs).ok()
     });
-    let homes = graph.map(|graph| plan_homes(&graph, &blobs, view)).unwrap_or_default();
-    plan_positions(&blobs, &homes, view)
+    UploadPlacement::new(&blobs, graph.as_ref(), view).into_positions(None)
 }
 
 impl Client {

@@ -7,7 +7,9 @@ use crate::extract::{Query, create_binary_response};
 use crate::{Gateway, GatewayState};
 use axum::{Json, body::Body, extract::State, http::StatusCode, response::Response};
 use bytes::Bytes;
-use hashfold_client::api::{ObjectRecord, UploadEntry, binary};
+use hashfold_client::api::{
+    HomeRecord, HomeRequest, MAX_RESERVED_HOME_COUNT, ObjectRecord, UploadEntry, binary,
+};
 use hashfold_model::{ClusterView, Hash, Kind, Object, Position, TenantId};
 use hashfold_node::Uploader;
 use hashfold_replication::{ExpectedBlob, StoreError};
@@ -21,6 +23,7 @@ pub fn create_routes() -> OpenApiRouter<Gateway> {
         .routes(routes!(put_blob))
         .routes(routes!(upload_objects))
         .routes(routes!(find_missing_objects))
+        .routes(routes!(reserve_homes))
         .routes(routes!(protect_objects))
         .routes(routes!(distribute_modules))
 }
@@ -169,6 +172,25 @@ async fn find_missing_objects(
     let stored_hashes = finding.await.map_err(ApiError::from_unavailability)?;
     hashes.retain(|hash| !stored_hashes.contains(hash));
     Ok(create_binary_response(binary::encode_hashes(&hashes)))
+}
+
+/// Choose the first holders of an upload, so that separate uploads load the nodes evenly
+#[utoipa::path(
+    post, path = "/v1/objects/homes", request_body = HomeRequest,
+    responses((status = 200, body = HomeRecord))
+)]
+async fn reserve_homes(
+    State(gateway): State<Gateway>,
+    SubmittedBody { tenant, body }: SubmittedBody,
+) -> Result<Json<HomeRecord>> {
+    let HomeRequest { seed, loads } = gateway.read_json(tenant, body).await?;
+    if loads.len() > MAX_RESERVED_HOME_COUNT {
+        return Err(ApiError::from_invalid_input(format!(
+            "loads has {} entries, expected at most {MAX_RESERVED_HOME_COUNT}",
+            loads.len()
+        )));
+    }
+    Ok(Json(HomeRecord { first_node: gateway.node.reserve_homes(tenant, seed, loads).await }))
 }
 
 /// Wait until a list of stored objects would survive the loss of any minority of nodes

@@ -56,5 +56,6 @@ mod tokens;
 mod unacknowledged_records;
 mod unproven_culprits;
 mod upgrade;
+mod upload_homes;
 mod verification;
 mod weights;

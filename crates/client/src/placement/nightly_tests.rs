@@ -1,0 +1,148 @@
+//! A model of the benchmark's nightly graph: 2,000 series over 300 GB, uploaded in batches to 499 nodes.
+
+use super::*;
+use crate::Source;
+use hashfold_model::{
+    Application, Edge, GraphBuilder, Handle, Kind, Label, Member, Operation, TenantId,
+};
+use hashfold_scheduler::HomeLedger;
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+use std::time::Duration;
+
+const NODE_COUNT: usize = 499;
+const SERIES_COUNT: usize = 2000;
+const SNAPSHOT_COUNT: usize = 24;
+const SNAPSHOT_BYTES: u64 = 4_150_000;
+/// The size factors of the series, with their cumulative shares.
+const SIZE_CLASSES: [(u64, f64); 4] = [(1, 0.70), (2, 0.92), (4, 0.99), (8, 1.0)];
+const BATCH_BYTES: u64 = 256 << 20;
+
+/// An input's `consumer` is its index in the workload.
+fn create_input(seed: u64, index: usize, size: u64) -> LocalObject {
+    let hash = Kind::Blob.hash_bytes(format!("{seed} {index}").as_bytes());
+    let source = Source::File("unused".into(), Default::default());
+    LocalObject {
+        handle: Handle { kind: Kind::Blob, size, hash },
+        source,
+        consumer: Some(index as u32),
+    }
+}
+
+fn create_snapshots(seed: u64) -> Vec<LocalObject> {
+    let mut random = StdRng::seed_from_u64(seed);
+    let create_series = |series: usize| {
+        let sample: f64 = random.random();
+        let (factor, _) = SIZE_CLASSES[SIZE_CLASSES.partition_point(|class| class.1 <= sample)];
+        (series * SNAPSHOT_COUNT..(series + 1) * SNAPSHOT_COUNT)
+            .map(move |index| create_input(seed, index, factor * SNAPSHOT_BYTES))
+    };
+    (0..SERIES_COUNT).flat_map(create_series).collect()
+}
+
+#[derive(Default)]
+struct AuditBuilder(GraphBuilder);
+
+impl AuditBuilder {
+    /// As in the benchmark's batches, a step without operands is left out.
+    fn add_step(&mut self, name: &str, operands: &[Option<Edge>]) -> Option<Edge> {
+        let mut edges = vec![Edge::Object(self.0.add_literal("module".into()))];
+        edges.extend(operands.iter().flatten());
+        let paths = Vec::from_iter((1..edges.len()).map(|index| format!("/in/{index:04}")));
+        paths.first()?;
+        let application = Application { args: vec![name.into()], paths, ..Default::default() };
+        let step = self.0.add_step(&Operation::Apply(application), &edges, Default::default());
+        Some(Edge::Strict(step.unwrap()))
+    }
+
+    fn add_object(&mut self, object: &LocalObject) -> Option<Edge> {
+        Some(Edge::Object(self.0.add_object(object.handle.hash)))
+    }
+}
+
+/// The steps that depend on `snapshots`. `references` has the areas and the grids, or nothing.
+fn create_graph(snapshots: &[LocalObject], references: &[LocalObject]) -> Graph {
+    let (mut builder, mut maps) = (AuditBuilder::default(), Vec::new());
+    let get_index = |snapshot: &LocalObject| snapshot.consumer.unwrap() as usize;
+    let get_series = |snapshot: &LocalObject| get_index(snapshot) / SNAPSHOT_COUNT;
+    for series in snapshots.chunk_by(|first, second| get_series(first) == get_series(second)) {
+        let [areas, grid] = [0, 1 + get_series(&series[0]) % 4]
+            .map(|index| builder.add_object(references.get(index)?));
+        let (mut fields, mut baseline, mut means) = (Vec::new(), Vec::new(), Vec::new());
+        for snapshot in series {
+            let packed = builder.add_object(snapshot);
+            let decoded = builder.add_step("decode", &[packed]);
+            let field = builder.add_step("regrid", &[decoded, grid]);
+            fields.push((packed, field));
+            baseline.push(field.filter(|_| get_index(snapshot) % SNAPSHOT_COUNT < 8));
+        }
+        let climatology = builder.add_step("climatology", &baseline);
+        for (packed, field) in fields {
+            let anomaly = builder.add_step("anomaly", &[packed, climatology]);
+            means.push(builder.add_step("regions", &[field, anomaly, areas]));
+        }
+        let trend = builder.add_step("trend", &means);
+        maps.push(builder.add_step("project", &[climatology, trend]));
+    }
+    let step = builder.add_step("sum", &maps).unwrap().get_target();
+    builder.0.add_label(Label { name: "sum".into(), step, is_output: true });
+    builder.0.finish().0
+}
+
+/// The uploaders take turns, a batch at a time.
+fn list_batches(snapshots: &[LocalObject], uploader_count: usize) -> Vec<&[LocalObject]> {
+    let mut batches = Vec::new();
+    for uploader in 0..uploader_count {
+        let [start, end] = [uploader, uploader + 1]
+            .map(|index| SERIES_COUNT * index / uploader_count * SNAPSHOT_COUNT);
+        let (mut shard, mut turn) = (&snapshots[start..end], 0);
+        while let Some(first) = shard.first() {
+            let mut free_bytes = BATCH_BYTES - first.handle.size;
+            let is_fitting = |snapshot: &&LocalObject| {
+                free_bytes.checked_sub(snapshot.handle.size).map(|rest| free_bytes = rest).is_some()
+            };
+            let count = 1 + shard[1..].iter().take_while(is_fitting).count();
+            batches.push((turn, shard.split_off(..count).unwrap()));
+            turn += 1;
+        }
+    }
+    batches.sort_by_key(|(turn, _)| *turn);
+    batches.into_iter().map(|(_, batch)| batch).collect()
+}
+
+fn create_view() -> ClusterView {
+    ClusterView::new(1, (0..NODE_COUNT as u32).map(Member::new_voter).collect())
+}
+
+/// Returns the position of each snapshot.
+fn upload_snapshots(snapshots: &[LocalObject], uploader_count: usize) -> Vec<Position> {
+    let (view, mut ledger) = (create_view(), HomeLedger::default());
+    let (nodes, mut positions) = (list_home_nodes(&view), vec![0; snapshots.len()]);
+    for batch in list_batches(snapshots, uploader_count) {
+        let graph = create_graph(batch, &[]);
+        let placement = UploadPlacement::new(batch, Some(&graph), &view);
+        let HomeRequest { seed, loads } = placement.create_home_request(|_| true).unwrap();
+        let first_node = ledger.reserve_homes((TenantId(0), seed), &loads, &nodes, Duration::ZERO);
+        positions[batch[0].consumer.unwrap() as usize..][..batch.len()]
+            .copy_from_slice(&placement.into_positions(first_node));
+    }
+    positions
+}
+
+fn compute_peak_ratio(loads: &[u64]) -> f64 {
+    *loads.iter().max().unwrap() as f64 * loads.len() as f64 / loads.iter().sum::<u64>() as f64
+}
+
+#[test]
+fn separate_uploads_balance_the_bytes_and_the_inputs_of_the_homes() {
+    let (view, snapshots) = (create_view(), create_snapshots(1));
+    for uploader_count in [1, 4, NODE_COUNT] {
+        let (mut sizes, mut counts) = ([0; NODE_COUNT], [0; NODE_COUNT]);
+        for (snapshot, at) in snapshots.iter().zip(upload_snapshots(&snapshots, uploader_count)) {
+            let home = view.select_holders(at)[0] as usize;
+            sizes[home] += snapshot.handle.size;
+            counts[home] += 1;
+        }
+        let ratios = [sizes, counts].map(|loads| compute_peak_ratio(&loads));
+        assert!(ratios.iter().all(|ratio| *ratio < 1.15), "{uploader_count} uploaders: {ratios:?}");
+    }
+}
