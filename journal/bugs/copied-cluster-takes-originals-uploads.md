@@ -15,7 +15,7 @@ The first start recorded the ports of an earlier release as the directory's own,
 ## Fix
 
 The directory now records that its ports may be shared, until it gets new ones. Clients refuse it while none of its nodes runs, and one port in use gives it new ports.
-The two directories [still have one ID](../open-bugs/copy-of-earlier-local-cluster-keeps-its-id.md).
+A [later fix](copy-of-earlier-local-cluster-keeps-its-id.md) recognizes a copy that has its logs.
 
 ## Cost
 

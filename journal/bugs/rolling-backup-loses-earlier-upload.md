@@ -24,7 +24,7 @@ together with the remaining nodes, always have the blob. The node's own restart 
 | Refuse conversions during a rolling restart | No node knows when that has ended, and a second upload moves shards too. |
 | Count every restart, without `ok-to-stop` | A restart of the whole cluster would look like a backup. |
 
-Two cases remain, and the manual tells how to avoid them. A node that restarts without being copied forgets the earlier copies. A node that is drained before its copy gives up its records too.
+A node that restarted without being copied [forgot the earlier copies](restart-leaves-rolling-backup-incomplete.md).
 
 ## Cost
 

@@ -33,9 +33,7 @@ STRICT_SCRIPTS = {
 }
 # The variable with the path of a further build, without which a script is skipped.
 BINARY_VARIABLES = {
-    "earlier-rolling-backup-hides-loss": "HASHFOLD_RELEASED_BINARY",
     "handovers-load-the-busy-home": "HASHFOLD_BENCH_BINARY",
-    "lost-upload-reads-as-not-found-after-upgrade": "HASHFOLD_C489607_BINARY",
     "new-steps-stay-free-after-upgrade-and-loss": "HASHFOLD_C489607_BINARY",
 }
 

@@ -6,6 +6,7 @@
 //! graph-cache/   the last large graphs that clients submitted
 //! node-N/        a node's data directory
 //! origin         the path for which the ports were assigned
+//! restore-source the options of the restore from a bucket that founded the cluster, if one did
 //! shared-ports   exists while the ports are those that an earlier release assigned
 //! logs/ run/     each node's log, and its process ID in a file that is locked while it runs
 //! ```
@@ -14,11 +15,12 @@ use crate::ClientOptions;
 use hashfold_model::NodeIndex;
 use serde::{Deserialize, Serialize};
 use std::fs::{File, TryLockError};
-use std::io::{self, Write};
+use std::io::{self, BufRead, BufReader, Write};
 use std::path::{Path, PathBuf};
 
 const FORMAT_VERSION: u32 = 1;
 const ORIGIN_FILE: &str = "origin";
+const RESTORE_SOURCE_FILE: &str = "restore-source";
 const SHARED_PORTS_FILE: &str = "shared-ports";
 
 fn add_path(path: &Path, error: impl Into<io::Error>) -> io::Error {
@@ -137,8 +139,31 @@ impl ClusterDirectory {
         Ok(match std::fs::read(self.path.join(ORIGIN_FILE)) {
             Ok(path) if path != self.encode_path()? => DirectoryOrigin::OtherPath,
             Ok(_) if !self.path.join(SHARED_PORTS_FILE).exists() => DirectoryOrigin::SamePath,
+            Err(_)
+                if self.nodes.iter().any(|node| self.is_log_copied(node.index) == Some(true)) =>
+            {
+                DirectoryOrigin::OtherPath
+            }
             _ => DirectoryOrigin::Unknown,
         })
+    }
+
+    /// Whether the node's log was created after its first line was written. No program that copies
+    /// files preserves their creation times. `None` without a log, or if its file system has none.
+    fn is_log_copied(&self, index: NodeIndex) -> Option<bool> {
+        let file = File::open(self.get_log_path(index)).ok()?;
+        let created_at = file.metadata().ok()?.created().ok()?;
+        let line = BufReader::new(file).lines().next()?.ok()?;
+        Some(created_at > humantime::parse_rfc3339(line.split(' ').next()?).ok()?)
+    }
+
+    /// The backup from which `cluster up` has restored this cluster, or is restoring it.
+    pub fn read_restore_source(&self) -> Option<String> {
+        read_text(&self.path.join(RESTORE_SOURCE_FILE)).ok()
+    }
+
+    pub fn save_restore_source(&self, source: &str) -> io::Result<()> {
+        write_private_file(&self.path.join(RESTORE_SOURCE_FILE), source.as_bytes())
     }
 
     /// Records the path, and whether the saved ports were assigned for it.

@@ -19,6 +19,8 @@ use std::time::Duration;
 
 const LOG_NAME: &str = "control-log";
 pub const FORMAT_VERSION: u8 = 6;
+/// Earlier releases saved their peers' sync counts only together with another write.
+const FIRST_STAMPED_FORMAT_VERSION: u8 = 4;
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Serialize, Deserialize)]
@@ -33,6 +35,8 @@ enum LogRecord<S = State> {
     /// From format 5, one follows each checkpoint and each move.
     Location(Location),
     RestoreMark(RestoreMark),
+    /// Belongs to the mark that follows it.
+    RecordCounts(Vec<u8>),
 }
 
 pub enum LogContents {
@@ -48,6 +52,8 @@ pub enum LogContents {
 #[derive(Clone)]
 pub struct LogFile {
     log: Log,
+    /// The last update at the opening was from a release that saved every restart of a peer.
+    pub has_peer_restarts: bool,
 }
 
 fn encode_record(record: &LogRecord) -> Bytes {
@@ -76,6 +82,7 @@ fn convert_record<S: DeserializeOwned + Into<State>>(
         LogRecord::Update(update) => LogRecord::Update(update),
         LogRecord::Location(location) => LogRecord::Location(location),
         LogRecord::RestoreMark(mark) => LogRecord::RestoreMark(mark),
+        LogRecord::RecordCounts(counts) => LogRecord::RecordCounts(counts),
     })
 }
 
@@ -127,9 +134,14 @@ impl LogFile {
         let (log, recovery) = Log::open(disk, LOG_NAME, tasks)?;
         let mut contents = LogContents::Empty(None);
         let (mut index, mut location, mut mark) = (None, None, None);
+        let (mut record_counts, mut has_peer_restarts) = (None, true);
         for bytes in &recovery.records {
             let record = decode_record(bytes)
                 .map_err(|error| ControlError::Storage(format!("{LOG_NAME}: {error}")))?;
+            if matches!(record, LogRecord::Checkpoint { .. } | LogRecord::Update(_)) {
+                (record_counts, has_peer_restarts) =
+                    (None, bytes[0] >= FIRST_STAMPED_FORMAT_VERSION);
+            }
             match (record, &mut contents) {
                 (LogRecord::DiskNonce(nonce), _) => contents = LogContents::Empty(Some(nonce)),
                 (LogRecord::Checkpoint { disk, state }, _) => {
@@ -137,7 +149,10 @@ impl LogFile {
                     contents = LogContents::Intact(SavedState::new(disk, state, false));
                 }
                 (LogRecord::Location(latest), _) => location = Some(latest),
-                (LogRecord::RestoreMark(latest), _) => mark = Some(latest),
+                (LogRecord::RestoreMark(latest), _) => {
+                    mark = Some(RestoreMark { record_counts: record_counts.take(), ..latest })
+                }
+                (LogRecord::RecordCounts(counts), _) => record_counts = Some(counts),
                 (LogRecord::Update(update), LogContents::Intact(saved)) => {
                     saved.updates.push(update)
                 }
@@ -159,11 +174,14 @@ impl LogFile {
             }
             contents => contents,
         };
-        Ok((Self { log }, index, contents))
+        Ok((Self { log, has_peer_restarts }, index, contents))
     }
 
     /// Also syncs the header, so that damage to the mark cannot pass for a torn write.
     pub async fn save_restore_mark(&self, mark: RestoreMark) -> hashfold_store::Result<()> {
+        if let Some(counts) = mark.record_counts.clone() {
+            self.log.append(&encode_record(&LogRecord::RecordCounts(counts)));
+        }
         self.log.append(&encode_record(&LogRecord::RestoreMark(mark)));
         self.log.sync().await?;
         self.log.sync_header().await

@@ -48,6 +48,7 @@ struct Offer {
     /// The node is a member that the others wait for, and its table has the checkpoint's records.
     can_be_source: bool,
     absent_nodes: BTreeSet<NodeIndex>,
+    record_counts: Option<Vec<u8>>,
 }
 
 impl Offer {
@@ -138,7 +139,7 @@ impl MarkedCopy {
         shared: Arc<Shared>,
         applicant: Applicant,
         saved: SavedState,
-        RestoreMark { absent_nodes, .. }: RestoreMark,
+        RestoreMark { absent_nodes, record_counts, .. }: RestoreMark,
     ) -> Option<Self> {
         let (entries, token) = (saved.list_entries()?, saved.get_fencing_token());
         let summary = CopySummary::new(applicant.index, &saved, &entries);
@@ -151,7 +152,7 @@ impl MarkedCopy {
         let can_be_source = has_table
             && members.contains(&applicant.index)
             && !absent_nodes.contains(&applicant.index);
-        let offer = Offer { summary, token, can_be_source, absent_nodes };
+        let offer = Offer { summary, token, can_be_source, absent_nodes, record_counts };
         Some(Self { shared, applicant, offer, members, checkpoint, entries })
     }
 
@@ -303,6 +304,14 @@ impl MarkedCopy {
             nodes.extend(doubtful.map(|copy| copy.index));
         }
         nodes.extend(copies.iter().filter(|c| c.precedes_logged_restart(state)).map(|c| c.index));
+        // Without a commit between the copies, the logs of the earliest releases expose none of them.
+        // The records do not show which is the newest.
+        let counts = offers.iter().filter(|(applicant, _)| !nodes.contains(&applicant.index));
+        let counts =
+            counts.filter_map(|(a, offer)| Some((a.index, offer.record_counts.as_deref()?)));
+        if copy::has_unequal_records(&state.create_view(), &counts.collect()) {
+            nodes.extend(copies.iter().map(|copy| copy.index));
+        }
         // A copy of an earlier cluster is complete only if its node was restored from it, and never ran.
         for (applicant, _) in earlier_offers {
             let incarnation = state.membership.find_incarnation(applicant);

@@ -22,6 +22,8 @@ pub struct RetentionStatus {
     pub ref_root_count: u64,
     /// The tenant may have uploaded trees that are in no root.
     pub needs_migration: bool,
+    /// An object with a tombstone of at most this epoch may have been granted again without a log entry.
+    pub unlogged_regrant_epoch: u64,
     pub retention: Arc<TenantRetention>,
 }
 
@@ -43,6 +45,7 @@ impl RetentionStatus {
             job_count,
             ref_root_count,
             needs_migration,
+            unlogged_regrant_epoch: state.get_unlogged_regrant_epoch(tenant),
             retention,
         }
     }
@@ -167,6 +170,14 @@ impl Control {
             Some(Value::Regrant(epoch)) if epoch >= tombstone => None,
             _ => Some(tombstone),
         })
+    }
+
+    /// Whether the log proves that the object was removed, and not granted again.
+    pub fn has_final_tombstone(&self, tenant: TenantId, hash: Hash) -> bool {
+        // Before the rows, so that they have every regrant after this epoch.
+        let unlogged_epoch = self.shared.state.borrow().get_unlogged_regrant_epoch(tenant);
+        let tombstone = self.read_unsuperseded_tombstone(tenant, hash);
+        matches!(tombstone, Ok(Some(epoch)) if epoch > unlogged_epoch)
     }
 
     /// Whether the tenant's first removal was a deletion of store format 1, which announced nothing.

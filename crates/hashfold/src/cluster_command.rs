@@ -210,6 +210,7 @@ async fn start_cluster(
     directory.slot_count = slot_count.or(directory.slot_count);
     let founds_cluster = is_new && !has_node_data(&directory);
     if founds_cluster {
+        restore.save_source(&directory)?;
         PermitFile::new(&directory.get_credentials()).create()?;
     }
     require_data_or_permit(&directory)?;

@@ -25,7 +25,7 @@ pub use export::{ExportCursor, ExportPage, ExportedObject, ExportedRecord};
 pub use objects::{FencingToken, Grant, GrantState, UNKNOWN_PIN};
 pub use placement::{PREVIOUS_VIEW_RETENTION, is_development_cluster};
 pub use quorum::split_by_size;
-pub use records::TableId;
+pub use records::{TableId, count_object_records};
 pub use repair::{Availability, RepairTracker};
 pub use slow_nodes::SpeedMonitor;
 pub use transfer::{ObjectLoader, TransferMeter};
@@ -46,7 +46,7 @@ use hashfold_store::{Disk, ObjectStore};
 use hashfold_transport::{Tasks, Transport, watch};
 use parking_lot::Mutex;
 use placement::PlacementHistory;
-use records::RecordTable;
+use records::{OBJECT_TABLE_NAME, RecordTable};
 use state::State;
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -85,7 +85,7 @@ impl Replication {
             options,
             local_index: transport.get_local_index(),
             step_table: RecordTable::open(disk.clone(), "step_records", &tasks)?,
-            object_table: RecordTable::open(disk, "object_records", &tasks)?,
+            object_table: RecordTable::open(disk, OBJECT_TABLE_NAME, &tasks)?,
             transport,
             tasks,
             store,

@@ -5,7 +5,7 @@ use crate::consensus::SavedState;
 use crate::entry::{Entry, Payload, Position};
 use crate::log_file::{LogContents, LogFile};
 use crate::state::{RestorePoint, State};
-use hashfold_model::NodeIndex;
+use hashfold_model::{ClusterView, NodeIndex, REPLICA_COUNT};
 use hashfold_store::Disk;
 use hashfold_transport::Tasks;
 use serde::{Deserialize, Serialize};
@@ -24,6 +24,9 @@ pub struct RestoreMark {
     pub disk_nonce: u64,
     /// The nodes for which the restore does not wait.
     pub absent_nodes: BTreeSet<NodeIndex>,
+    /// As in [`DirectoryCopy`]. The log file has them in a record of their own.
+    #[serde(skip)]
+    pub record_counts: Option<Vec<u8>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -98,6 +101,22 @@ impl CopySummary {
     }
 }
 
+/// Whether the holders of some part of the ring have all counted their records, and some record there
+/// lacks a copy. In a cluster that was stopped after `ok-to-stop`, none does.
+pub(super) fn has_unequal_records(view: &ClusterView, counts: &BTreeMap<NodeIndex, &[u8]>) -> bool {
+    let part_count = counts.values().map(|counts| counts.len()).min().unwrap_or(0);
+    (0..part_count).any(|part| {
+        let get_start = |part: usize| ((part as u128) << u64::BITS) / part_count as u128;
+        let range = (get_start(part) as u64, (get_start(part + 1) - 1) as u64);
+        let is_counted = |(first, _)| {
+            let holders = view.select_holders(first);
+            holders.len() == REPLICA_COUNT && holders.iter().all(|node| counts.contains_key(node))
+        };
+        let sum: usize = counts.values().map(|counts| usize::from(counts[part])).sum();
+        !sum.is_multiple_of(REPLICA_COUNT) && view.iterate_segments(range).all(is_counted)
+    })
+}
+
 /// The members after `entries`. Applying them would write uncommitted entries to the table.
 pub(super) fn list_members(saved: &SavedState, entries: &[Entry]) -> BTreeSet<NodeIndex> {
     let membership = &saved.checkpoint.membership;
@@ -120,6 +139,10 @@ pub struct DirectoryCopy {
     pub members: BTreeSet<NodeIndex>,
     /// `Some` if the directory is marked for a restore.
     pub absent_nodes: Option<BTreeSet<NodeIndex>>,
+    /// For the next mark: the number of object records, modulo their number of copies, in equal parts of
+    /// the ring. They expose the old copies of a backup whose logs cannot.
+    pub record_counts: Option<Vec<u8>>,
+    pub disk: Arc<dyn Disk>,
     disk_nonce: Option<u64>,
     log_file: LogFile,
 }
@@ -127,7 +150,7 @@ pub struct DirectoryCopy {
 impl DirectoryCopy {
     /// `None` if `disk` has no control log, or a damaged one. Blocks.
     pub fn open(disk: Arc<dyn Disk>, tasks: &Tasks) -> Result<Option<Self>, ControlError> {
-        let (log_file, index, contents) = LogFile::open_at_any_index(disk, tasks)?;
+        let (log_file, index, contents) = LogFile::open_at_any_index(disk.clone(), tasks)?;
         let (saved, mark) = match contents {
             LogContents::Intact(saved) => (saved, None),
             LogContents::Marked(saved, mark) => (saved, Some(mark)),
@@ -138,8 +161,15 @@ impl DirectoryCopy {
             members: list_members(&saved, &entries),
             disk_nonce: mark.as_ref().map(|mark| mark.disk_nonce),
             absent_nodes: mark.map(|mark| mark.absent_nodes),
+            record_counts: None,
+            disk,
             log_file,
         }))
+    }
+
+    /// Whether this log may not show that a peer ran after its own copy.
+    pub fn needs_record_counts(&self) -> bool {
+        !self.log_file.has_peer_restarts
     }
 
     /// From now on, the directory can only become part of a restored cluster. `disk_nonce` must be
@@ -151,6 +181,8 @@ impl DirectoryCopy {
     ) -> Result<(), ControlError> {
         // An interrupted restore may have recorded the directory under its first nonce.
         let disk_nonce = self.disk_nonce.unwrap_or(disk_nonce);
-        Ok(self.log_file.save_restore_mark(RestoreMark { disk_nonce, absent_nodes }).await?)
+        let record_counts = self.record_counts.clone();
+        let mark = RestoreMark { disk_nonce, absent_nodes, record_counts };
+        Ok(self.log_file.save_restore_mark(mark).await?)
     }
 }

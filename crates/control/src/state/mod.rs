@@ -115,6 +115,9 @@ pub struct State {
     pub restart_stamps: Arc<BTreeMap<NodeIndex, (u32, crate::Stamp)>>,
     /// The keys of the faults whose arbitration has ended. Any other fault with evidence has an open one.
     pub arbitrated_faults: Arc<BTreeSet<Hash>>,
+    /// For each tenant, the last epoch whose removed objects an earlier release may have granted again
+    /// without `AddRegrants`. `None` in an upgraded cluster until the first entry of format 7.
+    pub unlogged_regrant_epochs: Option<Arc<BTreeMap<TenantId, u64>>>,
 }
 
 /// The entry could not be applied on this node. Applying it again to the earlier state is safe.
@@ -161,6 +164,7 @@ impl State {
         let membership = Arc::new(Membership::new(position.index, founders));
         let mut state = Self { cluster_id, position, membership, ..Self::default() };
         state.stability = Some(Arc::default());
+        state.unlogged_regrant_epochs = Some(Arc::default());
         Arc::make_mut(&mut state.retention).has_only_rooted_trees = true;
         state.insert_tenant(options.tenant_name.clone());
         let principal = Principal { tenant: TenantId(0), role: Role::Admin };
@@ -179,6 +183,7 @@ impl State {
         let previous_position = std::mem::replace(&mut self.position, entry.position);
         self.record_history(entry);
         self.upgrade_stability(entry, records)?;
+        self.record_unlogged_regrant_epochs(entry);
         let (mut results, previous_membership) = (Vec::new(), self.membership.clone());
         if entry.is_configuration && entry.get_format_version() >= 3 && !entry.data.is_empty() {
             self.placement_log_index = log_index;

@@ -4,6 +4,7 @@
 //! so a table that is ahead of the log does not affect replay.
 
 use super::{CommandError, State, Transaction};
+use crate::entry::Entry;
 use crate::record::{Record, Records, RetentionKey, Value};
 use crate::{Rejection, RootSet};
 use hashfold_model::{Coverage, Hash, JobId, TenantId};
@@ -52,6 +53,8 @@ pub enum RetentionCommand {
     /// States that the tenant has these objects only through a share, until it sends them itself or they
     /// have a tombstone above `epoch`.
     AddBorrowings { epoch: u64, hashes: Vec<Hash> },
+    /// States that `AddRegrants` lists every object that was granted again after a tombstone above `epoch`.
+    LimitUnloggedRegrants { epoch: u64 },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -101,6 +104,24 @@ fn compute_deadline_ms(clock_ms: u64, duration_ms: u64) -> u64 {
 impl State {
     fn edit_retention(&mut self, tenant: TenantId) -> &mut TenantRetention {
         Arc::make_mut(Arc::make_mut(&mut self.retention).tenants.entry(tenant).or_default())
+    }
+
+    /// Precedes `entry`. An empty entry has no format.
+    pub(super) fn record_unlogged_regrant_epochs(&mut self, entry: &Entry) {
+        if self.unlogged_regrant_epochs.is_none()
+            && entry.get_format_version() >= 7
+            && !entry.data.is_empty()
+        {
+            let epochs = self.tenants.iter().map(|tenant| (tenant.id, tenant.deletion_epoch));
+            self.unlogged_regrant_epochs = Some(Arc::new(epochs.collect()));
+        }
+    }
+
+    pub(crate) fn get_unlogged_regrant_epoch(&self, tenant: TenantId) -> u64 {
+        match &self.unlogged_regrant_epochs {
+            Some(epochs) => epochs.get(&tenant).copied().unwrap_or(0),
+            None => self.get_tenant(tenant).map_or(0, |entry| entry.deletion_epoch),
+        }
     }
 
     pub(super) fn schedule_release(&mut self, tenant: TenantId, job: JobId, duration_ms: u64) {
@@ -193,6 +214,13 @@ impl<R: Records> Transaction<'_, R> {
                 let create_row =
                     |tree| (RetentionKey::Classification(tree), Value::Classification(epoch));
                 self.merge_rows(tenant, trees.into_iter().map(create_row))
+            }
+            RetentionCommand::LimitUnloggedRegrants { epoch } => {
+                let epochs = self.state.unlogged_regrant_epochs.as_mut().map(Arc::make_mut);
+                if let Some(known) = epochs.and_then(|epochs| epochs.get_mut(&tenant)) {
+                    *known = epoch.min(*known);
+                }
+                Ok(())
             }
             RetentionCommand::RemoveDeadline { deadline_ms } => {
                 Arc::make_mut(&mut retention.deadlines).remove(&deadline_ms);

@@ -21,7 +21,8 @@ pub struct RestoreArguments {
 }
 
 impl RestoreArguments {
-    /// An existing cluster is permitted, since its restore may have been interrupted.
+    /// An existing cluster is permitted, since its restore may have been interrupted. Its nodes outlive
+    /// that command, so they may run if it had the same options.
     pub fn check_directory(&self, directory: &ClusterDirectory, is_new: bool) -> Result<()> {
         let Some(url) = &self.restore_from else { return Ok(()) };
         BackupDestination::from_url(url)?;
@@ -32,9 +33,20 @@ impl RestoreArguments {
             credentials.0.display()
         );
         ensure!(
-            is_new || !directory.is_running(),
-            "--restore-from needs a directory without a running cluster"
+            is_new
+                || !directory.is_running()
+                || directory.read_restore_source() == Some(self.list_node_arguments().join(" ")),
+            "--restore-from needs a directory without a running cluster, unless the same options \
+             have started it"
         );
+        Ok(())
+    }
+
+    /// Call it before a cluster is founded in `directory`.
+    pub fn save_source(&self, directory: &ClusterDirectory) -> Result<()> {
+        if self.restore_from.is_some() || directory.read_restore_source().is_some() {
+            directory.save_restore_source(&self.list_node_arguments().join(" "))?;
+        }
         Ok(())
     }
 

@@ -6,6 +6,7 @@ use anyhow::{Context, Result, ensure};
 use hashfold_client::ClusterDirectory;
 use hashfold_control::{CopySummary, DirectoryCopy};
 use hashfold_model::NodeIndex;
+use hashfold_node::count_object_records;
 use hashfold_store::RealDisk;
 use hashfold_transport::Tasks;
 use std::collections::BTreeSet;
@@ -63,9 +64,20 @@ async fn mark_copies(
     Ok(())
 }
 
+/// Only an operator's copies may be from different times, so the copy of a whole directory needs none.
+fn add_record_counts(copy: &mut DirectoryCopy) -> Result<()> {
+    if copy.needs_record_counts() {
+        let counts = count_object_records(copy.disk.clone(), &Tasks::new());
+        let index = copy.summary.index;
+        copy.record_counts =
+            counts.with_context(|| format!("cannot read the records of node {index}"))?;
+    }
+    Ok(())
+}
+
 pub async fn mark_data_directory(path: &Path, absent_nodes: BTreeSet<NodeIndex>) -> Result<()> {
     let copy = if path.join("store").exists() { open_copy(path)? } else { None };
-    let copy = copy.with_context(|| {
+    let mut copy = copy.with_context(|| {
         format!(
             "{} has no intact control log; a node without one needs no mark, and joins the restored \
              cluster as a new disk",
@@ -74,6 +86,7 @@ pub async fn mark_data_directory(path: &Path, absent_nodes: BTreeSet<NodeIndex>)
     })?;
     let (index, member_count) = (copy.summary.index, copy.members.len());
     ensure!(!absent_nodes.contains(&index), "--without lists node {index}, whose copy this is");
+    add_record_counts(&mut copy)?;
     mark_copies(&[copy], &absent_nodes).await?;
     eprintln!(
         "Marked the copy of node {index}, from a cluster of {member_count} nodes. Mark the other \
@@ -100,6 +113,7 @@ pub async fn mark_local_cluster(path: &Path, absent_nodes: BTreeSet<NodeIndex>) 
         "members {unlisted:?} of the backup are not in {}; restore that file too, or pass --without",
         ClusterDirectory::MANIFEST
     );
+    copies.iter_mut().try_for_each(add_record_counts)?;
     copies.extend(late_copies);
     mark_copies(&copies, &absent_nodes).await?;
     eprintln!("Marked {} copies. `hashfold cluster up` starts the restored cluster.", copies.len());

@@ -293,6 +293,23 @@ fn a_backup_that_lacks_records_is_not_current_and_a_damaged_one_is_refused() {
     }
 }
 
+/// The nodes of an interrupted `cluster up` keep running.
+#[test]
+fn a_restore_is_repeated_beside_its_own_nodes_but_not_beside_others() {
+    let bucket = Bucket::start();
+    let source = bucket.start_cluster(1);
+    let hash = put_bytes(&source, b"upload");
+    bucket.run_command(&source, &["backup", "start", URL]).expect_status(0);
+    wait_until_current(&source);
+    let (restored, arguments) =
+        (bucket.restore_cluster(&source, 1, &[URL]), ["cluster", "up", "--restore-from", URL]);
+    bucket.run_command(&restored, &arguments).expect_status(0);
+    assert_eq!(restored.expect_success(&["get", &hash]).stdout, b"upload");
+    let output = bucket.run_command(&restored, &[&arguments[..], &["--take-over"]].concat());
+    output.expect_invalid_input(&["without a running cluster"]);
+    bucket.run_command(&source, &arguments).expect_invalid_input(&["without a running cluster"]);
+}
+
 #[test]
 fn a_server_that_ignores_conditional_writes_is_refused() {
     let workspace = Workspace::create();

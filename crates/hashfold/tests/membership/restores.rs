@@ -236,20 +236,22 @@ fn a_copy_of_a_local_cluster_takes_no_port_of_a_stopped_original_node() {
     }
 }
 
-/// The expected failure for `journal/open-bugs/copy-of-earlier-local-cluster-keeps-its-id.md`.
 #[test]
-#[should_panic(expected = "the copy keeps the original's ports")]
 fn a_copy_of_an_earlier_releases_local_cluster_takes_no_port_of_its_stopped_original() {
     let cluster = Cluster::start(1);
+    let read_port = |name| {
+        ClusterDirectory::open(&cluster.workspace.get_path(name)).unwrap().nodes[0].peer_port
+    };
+    let original_port = read_port("cluster");
     copy_local_cluster(&cluster, false);
     cluster.kill_all_nodes();
     for name in ["up", "down"] {
         cluster.expect_success(&["cluster", name, "--cluster", "copy"]);
     }
-    let [original_port, copy_port] = ["cluster", "copy"].map(|name| {
-        ClusterDirectory::open(&cluster.workspace.get_path(name)).unwrap().nodes[0].peer_port
-    });
-    assert_ne!(original_port, copy_port, "the copy keeps the original's ports");
+    assert_ne!(original_port, read_port("copy"), "the copy keeps the original's ports");
+    std::fs::remove_file(cluster.workspace.get_path("cluster/origin")).unwrap();
+    let original = ClusterDirectory::open(&cluster.workspace.get_path("cluster")).unwrap();
+    assert_eq!(original.read_origin().unwrap(), hashfold_client::DirectoryOrigin::Unknown);
 }
 
 #[test]
@@ -332,6 +334,8 @@ fn commands_on_an_upgraded_local_cluster_do_not_reach_its_running_copy() {
     cluster.kill_all_nodes();
     std::fs::remove_file(cluster.workspace.get_path("cluster/origin")).unwrap();
     copy_directory(&cluster.workspace.get_path("cluster"), &cluster.workspace.get_path("copy"));
+    // Without its logs, nothing shows that it is a copy.
+    std::fs::remove_dir_all(cluster.workspace.get_path("copy/logs")).unwrap();
     for name in ["up", "down"] {
         cluster.expect_success(&["cluster", name, "--cluster", "copy"]);
     }

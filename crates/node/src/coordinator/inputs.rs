@@ -144,9 +144,10 @@ impl Coordinator {
         }
         let (coordinator, context, hashes) = (self.clone(), context.clone(), hashes.clone());
         let reading = async move {
-            // The submission has loaded them, so this fails only after a takeover or without a majority.
-            let jobs = coordinator.storage.load_shared_jobs(context.tenant).await;
-            let jobs = jobs.log_error("load the shared jobs").unwrap_or_default();
+            // The submission has loaded them, so this fails only in an evaluation, after a takeover or without a majority.
+            let (jobs, result) =
+                coordinator.storage.load_reachable_shared_jobs(context.tenant).await;
+            result.log_error("load the shared jobs");
             let parts = coordinator.start_summary_reads(&context, &hashes, steps, jobs.into());
             join_all(parts).await.into_iter().flatten().collect()
         };

@@ -238,7 +238,7 @@ impl Jobs {
                 Ok(prepared) => return Some(prepared),
                 // The job was never accepted, and has no output that could be reported as failed.
                 Err(JobError::Lost(_)) => {
-                    tracing::error!(job = %entry.id, "cancelling a job whose description is lost");
+                    tracing::error!(job = %entry.id, "failing a job whose description is lost");
                     return None;
                 }
                 Err(error) => {
@@ -500,9 +500,12 @@ impl Jobs {
         self.finish_unbilled_job(entry, live, sample).await;
     }
 
-    /// Ends a cancelled job without a further payment, so its open claims never count.
+    /// Ends a job that is cancelled, or else has lost its description. It makes no further payment, so
+    /// its open claims never count.
     async fn finish_unbilled_job(&self, entry: &JobEntry, live: &LiveJob, sample: Option<Command>) {
-        let report = StoredReport::default();
+        let is_description_lost = !live.cancel_requested.is_cancelled();
+        let state = if is_description_lost { EndState::Failed } else { EndState::Cancelled };
+        let report = StoredReport { is_description_lost, ..StoredReport::default() };
         loop {
             let payments = self
                 .control
@@ -512,8 +515,7 @@ impl Jobs {
             let guard = Command::Settle(Settlement::create_guard(entry.id, payments.len() as u32));
             let Bill { execution_count, price, .. } = sum_payments(&payments);
             let totals = JobTotals { execution_count, price, ..live.status.lock().totals };
-            let command =
-                self.create_finish_command(entry, EndState::Cancelled, totals, &report).await;
+            let command = self.create_finish_command(entry, state, totals, &report).await;
             if let Ok(command) = command
                 && let commands =
                     sample.iter().cloned().chain([guard, live.add_progress(command)]).collect()

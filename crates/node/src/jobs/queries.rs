@@ -102,6 +102,7 @@ impl Jobs {
         };
         let entry = self.storage.wait_for_job(tenant, job, has_ended).await?;
         let mut stored = self.storage.load_stored_report(&entry).await;
+        stored.iter().try_for_each(|report| report.check_description(job))?;
         if (had_ended || self.has_lost_new_outputs(&entry, &stored).await)
             && !self.control.is_job_released(tenant, job)?
             && self.needs_recovery(tenant, &stored).await

@@ -182,6 +182,7 @@ pub(super) fn build_report(
         outputs,
         failure_kinds,
         step_failure: None,
+        is_description_lost: false,
         is_from_later_run,
         precedes_disclosures: false,
     }

@@ -26,13 +26,16 @@ impl Jobs {
         tenant: TenantId,
         computation: Hash,
     ) -> Result<StepScope, JobError> {
-        let jobs = self.storage.load_shared_jobs(tenant).await?;
-        Ok(match jobs.iter().find(|job| job.steps.contains(&computation)) {
-            Some(job) if self.describe_step(tenant, computation).await.is_err() => {
-                StepScope { tenant: job.get_owner(), job: Some(job.entry.id) }
-            }
-            _ => tenant.into(),
-        })
+        let (jobs, result) = self.storage.load_reachable_shared_jobs(tenant).await;
+        let job = jobs.iter().find(|job| job.steps.contains(&computation));
+        if job.is_none() && result.is_ok() || self.describe_step(tenant, computation).await.is_ok()
+        {
+            return Ok(tenant.into());
+        }
+        match job {
+            Some(job) => Ok(StepScope { tenant: job.get_owner(), job: Some(job.entry.id) }),
+            None => result.map(|()| tenant.into()),
+        }
     }
 
     /// Like [`Self::lookup_results`], also for the steps of the jobs that are shared with `tenant`.
@@ -46,7 +49,8 @@ impl Jobs {
         if !answers.iter().any(is_miss) {
             return Ok(answers);
         }
-        for job in self.storage.load_shared_jobs(tenant).await? {
+        let (jobs, result) = self.storage.load_reachable_shared_jobs(tenant).await;
+        for job in jobs {
             let is_shared =
                 |answer: &&mut Answer| is_miss(answer) && job.steps.contains(&answer.computation);
             let misses: Vec<&mut Answer> = answers.iter_mut().filter(is_shared).collect();
@@ -56,6 +60,6 @@ impl Jobs {
                 misses.into_iter().zip(found).for_each(|(miss, answer)| *miss = answer);
             }
         }
-        Ok(answers)
+        if answers.iter().any(is_miss) { result.map(|()| answers) } else { Ok(answers) }
     }
 }

@@ -190,8 +190,9 @@ impl Jobs {
         let options = self.apply_monthly_limit(tenant, job, options).await?;
         let _admission = self.admit_job(tenant, step_count)?;
         let guard = RemovalGuard::new(&self.retention, tenant);
-        let has_shared_steps =
-            self.retention.borrow_objects((tenant, job), &graph, borrowed).await?;
+        let has_shared_steps = (self.retention)
+            .borrow_objects((tenant, job), &graph, options.is_evaluation, borrowed)
+            .await?;
         let mut attached_hashes = Vec::new();
         if let Some(tree) = options.attachments {
             attached_hashes = self.retention.confirm_closure(tenant, tree).await?.1;

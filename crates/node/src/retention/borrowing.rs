@@ -26,61 +26,73 @@ impl Retention {
         let mut statuses = self.storage.locate_current_objects(tenant, hashes).await;
         let is_miss = |index: &usize| !matches!(statuses[*index], ObjectStatus::Readable(_));
         let mut indexes: Vec<usize> = (0..hashes.len()).filter(is_miss).collect();
-        let searching = async {
-            if indexes.is_empty() {
-                return Ok(());
+        if indexes.is_empty() {
+            return statuses;
+        }
+        let (jobs, mut result) = self.storage.load_reachable_shared_jobs(tenant).await;
+        for job in jobs {
+            let mut objects = job.objects.lock().await;
+            if !indexes.iter().all(|index| objects.names_object(&hashes[*index])) {
+                result = result.and(self.update_shared_objects(&job, &mut objects).await);
             }
-            for job in self.storage.load_shared_jobs(tenant).await? {
-                let missed_hashes = Vec::from_iter(indexes.iter().map(|index| hashes[*index]));
-                let shared_hashes = self.select_shared_objects(&job, &missed_hashes).await?;
-                let (found_indexes, found_hashes): (Vec<usize>, Vec<Hash>) = indexes
-                    .extract_if(.., |index| shared_hashes.contains(&hashes[*index]))
-                    .map(|index| (index, hashes[index]))
-                    .unzip();
-                if !found_hashes.is_empty() {
-                    let found =
-                        self.storage.locate_current_objects(job.get_owner(), &found_hashes).await;
-                    for (index, status) in found_indexes.into_iter().zip(found) {
-                        match status {
-                            ObjectStatus::Absent(_) => indexes.push(index),
-                            status => statuses[index] = status,
-                        }
+            let (found_indexes, found_hashes): (Vec<usize>, Vec<Hash>) = indexes
+                .extract_if(.., |index| objects.names_object(&hashes[*index]))
+                .map(|index| (index, hashes[index]))
+                .unzip();
+            drop(objects);
+            if !found_hashes.is_empty() {
+                let found =
+                    self.storage.locate_current_objects(job.get_owner(), &found_hashes).await;
+                for (index, status) in found_indexes.into_iter().zip(found) {
+                    match status {
+                        ObjectStatus::Absent(_) => indexes.push(index),
+                        status => statuses[index] = status,
                     }
                 }
             }
-            Ok::<_, JobError>(())
-        };
-        if searching.await.log_error("search shared jobs").is_none() {
+        }
+        if result.log_error("search shared jobs").is_none() {
             indexes.into_iter().for_each(|index| statuses[index] = ObjectStatus::Unreachable);
         }
         statuses
     }
 
-    /// Those of `hashes` that belong to `job`.
+    /// Those of `hashes` that belong to `job`, and that its owner has.
     async fn select_shared_objects(
         &self,
         job: &SharedJob,
         hashes: &[Hash],
     ) -> Result<Set<Hash>, JobError> {
-        let (owner, mut objects) = (job.get_owner(), job.objects.lock().await);
-        let job_count = self.control.get_retention_status(owner).job_count;
-        if objects.job_count != Some(job_count)
-            && !hashes.iter().all(|hash| objects.hashes.contains(hash))
-        {
-            let is_idle =
-                self.control.list_unfinished_jobs().iter().all(|job| job.spec.tenant != owner);
-            let is_complete = self.extend_shared_objects(job, &mut objects).await?;
-            objects.job_count = (is_idle && is_complete).then_some(job_count);
+        let mut objects = job.objects.lock().await;
+        if !hashes.iter().all(|hash| objects.hashes.contains(hash)) {
+            self.update_shared_objects(job, &mut objects).await?;
         }
         Ok(hashes.iter().copied().filter(|hash| objects.hashes.contains(hash)).collect())
     }
 
-    /// Returns false if a tree may have entries that were not listed.
+    /// Extends `objects`, unless they are complete.
+    async fn update_shared_objects(
+        &self,
+        job: &SharedJob,
+        objects: &mut SharedObjects,
+    ) -> Result<(), JobError> {
+        let owner = job.get_owner();
+        let job_count = self.control.get_retention_status(owner).job_count;
+        if objects.job_count != Some(job_count) {
+            let is_idle =
+                self.control.list_unfinished_jobs().iter().all(|job| job.spec.tenant != owner);
+            self.extend_shared_objects(job, objects).await?;
+            objects.job_count = (is_idle && objects.unread_hashes.is_empty()).then_some(job_count);
+        }
+        Ok(())
+    }
+
+    /// After an error, `objects` has whatever does not depend on the unreachable object.
     async fn extend_shared_objects(
         &self,
         job: &SharedJob,
         objects: &mut SharedObjects,
-    ) -> Result<bool, JobError> {
+    ) -> Result<(), JobError> {
         let (owner, description) = (job.get_owner(), find_description_hash(&job.entry));
         let named = self.list_job_objects(&job.entry, InputScope::All).await?.into_iter();
         let mut hashes =
@@ -95,28 +107,37 @@ impl Retention {
         }
         hashes.retain(|hash| !objects.hashes.contains(hash));
         let mut reached = ReachedObjects::new(owner);
-        reached.add_candidates(self, &hashes).await?;
+        let result = reached.add_candidates(self, &hashes).await;
         objects
             .hashes
             .extend(reached.hashes.iter().filter(|hash| !reached.unread_hashes.contains(*hash)));
-        Ok(reached.unread_hashes.is_empty())
+        objects.unread_hashes = reached.unread_hashes;
+        result.map(drop)
     }
 
     /// Grants `tenant` the shared objects that `graph` names, and logs them and the shared results
     /// that it returns. Adds both to `borrowed`, which the caller must discard unless `job` starts.
     /// Returns whether `graph` has a shared step.
+    ///
+    /// An evaluation has its inputs from its parent, whose lost results it may be recomputing. So it
+    /// waits for no shared job, and borrows no result again.
     pub(crate) async fn borrow_objects(
         &self,
         (tenant, job): (TenantId, JobId),
         graph: &Arc<Graph>,
+        is_evaluation: bool,
         borrowed: &mut Vec<NamedObject>,
     ) -> Result<bool, JobError> {
-        let shared_jobs = self.storage.load_shared_jobs(tenant).await?;
+        let shared_jobs = match is_evaluation {
+            true => self.storage.load_reachable_shared_jobs(tenant).await.0,
+            false => self.storage.load_shared_jobs(tenant).await?,
+        };
         if shared_jobs.is_empty() {
             return Ok(false);
         }
         let guard = RemovalGuard::new(self, tenant);
-        let mut inputs: Set<Hash> = list_stored_objects(graph).map(|(_, hash)| hash).collect();
+        let inputs = list_stored_objects(graph).filter(|_| !is_evaluation);
+        let mut inputs: Set<Hash> = inputs.map(|(_, hash)| hash).collect();
         // An interrupted attempt may have granted a tree without its entries.
         for object in self.read_granted_objects(tenant, &Vec::from_iter(inputs.clone())).await? {
             if object.state >= GrantState::Input
@@ -138,7 +159,9 @@ impl Retention {
                 let mut payments = Payments::new(self, tenant);
                 let unpaid = records.iter().flatten().filter(|record| !payments.is_paid(record));
                 let evidence = unpaid.flat_map(|record| &record.evidence);
-                Vec::from_iter(evidence.filter_map(|item| Some(item.outcome.get_value()?.hash)))
+                let results = evidence.filter_map(|item| Some(item.outcome.get_value()?.hash));
+                let is_borrowed = |hash| self.control.is_borrowed(tenant, hash) == Ok(true);
+                Vec::from_iter(results.filter(|hash| !(is_evaluation && is_borrowed(*hash))))
             });
             let results = self.log_borrowings(guard, owner, &results).await?;
             borrowed.extend(results.into_iter().map(|hash| (hash, DeletionStatus::Result(job))));

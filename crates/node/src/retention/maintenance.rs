@@ -89,6 +89,7 @@ impl Retention {
                 let tenant = status.tenant;
                 let is_responsible = || select_maintainer(&view, tenant) == Some(self.index);
                 let has_work = status.needs_migration
+                    || status.unlogged_regrant_epoch > 0
                     || status.retention.open_removal.is_some()
                     || !status.list_unindexed_roots().is_empty();
                 let has_due_jobs = !self.list_due_deadlines(&status).is_empty()
@@ -131,6 +132,7 @@ impl Retention {
             self.storage.read_current_shares(tenant).await?;
         }
         let mut result = self.migrate_trees(tenant).await.and(self.index_roots(tenant).await);
+        result = result.and(self.log_earlier_regrants(tenant).await);
         // A deadline that is due gets no further jobs.
         let due_deadlines = self.list_due_deadlines(&status);
         let deadlines = self.control.get_retention_status(tenant).retention.deadlines.clone();

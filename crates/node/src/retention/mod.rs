@@ -10,6 +10,7 @@ mod bases;
 mod borrowing;
 mod classification;
 mod decision;
+mod earlier_regrants;
 mod evaluations;
 mod guard;
 mod index;

@@ -265,8 +265,7 @@ impl Storage {
             }
         }
         if result.is_err() && self.is_attachment_lost(entry.id, attachment).await {
-            let job = entry.id;
-            return Err(JobError::Lost(format!("the graph of job {job} is lost; run it again")));
+            return Err(JobError::from_lost_description(entry.id));
         }
         result
     }

@@ -98,7 +98,7 @@ impl Storage {
         // A deletion of store format 1 has no tombstone. A row that cannot be read proves no absence.
         let may_be_regranted = |hash: Hash| {
             self.control.read_tombstone(tenant, hash) != Ok(0)
-                && !matches!(self.control.read_unsuperseded_tombstone(tenant, hash), Ok(Some(_)))
+                && !self.control.has_final_tombstone(tenant, hash)
         };
         hashes.retain(|hash| !deleted_hashes.contains(hash) || may_be_regranted(*hash));
         Set::from_iter(hashes)

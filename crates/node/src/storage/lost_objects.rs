@@ -112,6 +112,7 @@ impl Storage {
             return Ok(());
         }
         let report = self.load_stored_report(entry).await?;
+        report.check_description(entry.id)?;
         for answer in report.outputs {
             if let AnswerStatus::Failed(error) = answer.status
                 && let Some(kind) = report.failure_kinds.get(&answer.computation)

@@ -55,10 +55,7 @@ impl Storage {
                     losses.count_unacknowledged_segments() + losses.count_unreachable_segments() > 0
                 }
             });
-            let is_removed = |hash| {
-                matches!(self.control.read_unsuperseded_tombstone(tenant, hash), Ok(Some(_)))
-            };
-            may_lack_record && !hash.is_some_and(is_removed)
+            may_lack_record && !hash.is_some_and(|h| self.control.has_final_tombstone(tenant, h))
         }
     }
 

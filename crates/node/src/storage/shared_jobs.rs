@@ -20,11 +20,19 @@ pub(crate) struct SharedJob {
 #[derive(Default)]
 pub(crate) struct SharedObjects {
     pub hashes: Set<Hash>,
+    /// Further objects of the job, whose records were unreadable. They may be trees, or be absent.
+    pub unread_hashes: Set<Hash>,
     /// `hashes` is complete while the owner has this many jobs, since only a job adds a result.
     pub job_count: Option<u64>,
 }
 
 pub(crate) type SharedJobCache = Mutex<Map<JobId, Arc<SharedJob>>>;
+
+impl SharedObjects {
+    pub fn names_object(&self, hash: &Hash) -> bool {
+        self.hashes.contains(hash) || self.unread_hashes.contains(hash)
+    }
+}
 
 impl SharedJob {
     pub fn get_owner(&self) -> TenantId {
@@ -93,18 +101,33 @@ impl Storage {
         &self,
         recipient: TenantId,
     ) -> Result<Vec<Arc<SharedJob>>, JobError> {
-        let mut jobs = Vec::new();
-        for entry in self.list_shared_entries(recipient).await? {
+        let (jobs, result) = self.load_reachable_shared_jobs(recipient).await;
+        result.map(|()| jobs)
+    }
+
+    /// The jobs of [`Self::load_shared_jobs`] that can be loaded now, and an error if there are others.
+    /// A share needs no consent, so it must not block a request that does not depend on it.
+    pub(crate) async fn load_reachable_shared_jobs(
+        &self,
+        recipient: TenantId,
+    ) -> (Vec<Arc<SharedJob>>, Result<(), JobError>) {
+        let (mut jobs, mut result) = (Vec::new(), Ok(()));
+        let entries = match self.list_shared_entries(recipient).await {
+            Ok(entries) => entries,
+            Err(error) => return (jobs, Err(error)),
+        };
+        for entry in entries {
             let cached = self.shared_jobs.lock().get(&entry.id).cloned();
             match cached {
                 Some(job) => jobs.push(job),
                 None => match self.load_shared_job(entry).await {
+                    Ok(job) => jobs.push(job),
                     Err(JobError::Lost(_) | JobError::Released(_)) => {}
-                    job => jobs.push(job?),
+                    Err(error) => result = Err(error),
                 },
             }
         }
-        Ok(jobs)
+        (jobs, result)
     }
 
     async fn load_shared_job(&self, entry: JobEntry) -> Result<Arc<SharedJob>, JobError> {

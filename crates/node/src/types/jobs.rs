@@ -49,6 +49,12 @@ pub enum JobError {
     Refused(String),
 }
 
+impl JobError {
+    pub(crate) fn from_lost_description(job: JobId) -> Self {
+        Self::Lost(format!("the graph of job {job} is lost; run it again"))
+    }
+}
+
 impl From<QuotaError> for JobError {
     fn from(error: QuotaError) -> Self {
         match error {

@@ -1,8 +1,8 @@
 //! The stored format of a job's report.
 
-use super::{Answer, AnswerStatus, NodeTotals, ProcedureUsage, Timeline, TimelineSample};
-use hashfold_model::Hash;
+use super::{Answer, AnswerStatus, JobError, NodeTotals, ProcedureUsage, Timeline, TimelineSample};
 use hashfold_model::wire::{self, DecodeError};
+use hashfold_model::{Hash, JobId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -45,12 +45,22 @@ pub(crate) struct StoredReport {
     pub step_failure: Option<String>,
     /// An earlier run of the job was abandoned.
     pub is_from_later_run: bool,
+    /// The job has failed without outputs, because its description had no copy left.
+    pub is_description_lost: bool,
     /// It has format version 1. The reviews of those releases did not disclose a failed output's fault.
     #[serde(skip)]
     pub precedes_disclosures: bool,
 }
 
 impl StoredReport {
+    /// Fails with `Lost` if the report has no outputs because the description of `job` was lost.
+    pub fn check_description(&self, job: JobId) -> Result<(), JobError> {
+        match self.is_description_lost {
+            true => Err(JobError::from_lost_description(job)),
+            false => Ok(()),
+        }
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         wire::encode_versioned(REPORT_FORMAT_VERSION, self)
     }
@@ -115,6 +125,7 @@ fn migrate_version_1(
         failure_kinds,
         step_failure: None,
         is_from_later_run: false,
+        is_description_lost: false,
         precedes_disclosures: true,
     }
 }

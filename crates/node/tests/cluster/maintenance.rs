@@ -1,8 +1,10 @@
 //! Replacing disks by the runbook, and the state of a cluster after it has lost data.
 
 mod failure_domains;
-mod lost_grants;
+mod lost_descriptions;
+pub mod lost_grants;
 mod lost_roots;
+mod lost_shares;
 
 use crate::deletion::{create_directory, is_readable, put_objects};
 use crate::faulty_engine::{set_refusal, start_faulty_cluster};

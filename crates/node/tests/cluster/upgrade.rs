@@ -2,15 +2,17 @@
 
 use crate::deletion::wait_until;
 use crate::harness::Cluster;
-use hashfold_control::RetentionStatus;
-use hashfold_model::{Hash, JobId, Kind, TenantId};
-use hashfold_node::{DeletionStatus, Node};
-use hashfold_store::{Disk, SimulatedDisk};
+use crate::maintenance::lost_grants::lose_record;
+use hashfold_control::{DirectoryCopy, RetentionStatus};
+use hashfold_model::{Hash, JobId, Kind, Object, TenantId};
+use hashfold_node::{DeletionStatus, Node, ObjectStatus, count_object_records};
+use hashfold_replication::Grant;
+use hashfold_store::{Disk, SimulatedDisk, Table, Update};
+use hashfold_transport::Tasks;
 use serde_json::Value;
-use std::{fs, path::Path, process::Command};
+use std::{fs, path::Path, process::Command, sync::Arc, time::Duration};
 
-const FIXTURE_PATH: &str =
-    concat!(env!("CARGO_MANIFEST_DIR"), "/../hashfold/tests/upgrade/e766293.tar.xz");
+const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../hashfold/tests/upgrade");
 const NODE_COUNT: u32 = 7;
 /// Settings of format 2, without `execute_twice` or a budget, and with `is_evaluation`.
 const EVALUATION_OPTIONS_PREFIX: &[u8] = &[2, 0, 0, 1];
@@ -42,12 +44,12 @@ async fn cut_power(cluster: &mut Cluster) {
     cluster.wait_until_ready().await;
 }
 
-fn extract_fixture() -> tempfile::TempDir {
+fn extract_fixture(commit: &str) -> tempfile::TempDir {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path();
     assert!(
         Command::new("tar")
-            .args(["-xJf", FIXTURE_PATH])
+            .args(["-xJf", &format!("{FIXTURE_DIRECTORY}/{commit}.tar.xz")])
             .current_dir(path)
             .status()
             .unwrap()
@@ -58,7 +60,7 @@ fn extract_fixture() -> tempfile::TempDir {
 
 #[tokio::test(start_paused = true)]
 async fn an_earlier_evaluation_is_released_with_the_last_job_that_has_its_steps() {
-    let directory = extract_fixture();
+    let directory = extract_fixture("e766293");
     let disks = (0..NODE_COUNT).map(|node| load_disk(directory.path(), node));
     let cluster = Cluster::start_on_disks(disks.collect()).await;
     let node = cluster.get_gateway();
@@ -86,7 +88,7 @@ async fn an_earlier_evaluation_is_released_with_the_last_job_that_has_its_steps(
 
 #[tokio::test(start_paused = true)]
 async fn conversion_resumes_after_a_power_loss_in_each_phase() {
-    let directory = extract_fixture();
+    let directory = extract_fixture("e766293");
     let path = directory.path();
     let expected: Value =
         serde_json::from_slice(&fs::read(path.join("expected.json")).unwrap()).unwrap();
@@ -170,5 +172,70 @@ async fn conversion_resumes_after_a_power_loss_in_each_phase() {
             );
         }
         assert_eq!(node.control().get_tenant(tenant).unwrap().totals.price, price);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_that_an_earlier_release_deleted_and_stored_again_can_be_lost() {
+    for (is_stored_again, delay_s) in [(true, 0), (true, 120), (false, 120)] {
+        let directory = extract_fixture("c489607");
+        let disks = (0..NODE_COUNT).map(|node| load_disk(directory.path(), node));
+        let mut cluster = Cluster::start_on_disks(disks.collect()).await;
+        let blob = Object::from_blob(fs::read(directory.path().join("logged/deleted")).unwrap());
+        let (node, hash) = (cluster.get_gateway(), blob.handle().hash);
+        let tenant = find_tenant(node, "logged");
+        let epoch = node.control().read_tombstone(tenant, hash).unwrap();
+        assert!(epoch > 0, "the fixture has no tombstone for {hash}");
+        if is_stored_again {
+            // Like that release, this logs nothing.
+            let (grant, blobs) =
+                (Grant::for_upload(tenant, epoch), vec![(blob, hash.get_prefix())]);
+            node.replication().store_granted_objects(&grant, blobs).await.unwrap();
+        }
+        for entry in node.control().list_unfinished_jobs().iter() {
+            node.jobs.cancel_job(entry.spec.tenant, entry.id).await.unwrap();
+        }
+        tokio::time::sleep(Duration::from_secs(delay_s)).await;
+        lose_record(&mut cluster, hash).await;
+        for _ in 0..2 {
+            let storage = &cluster.get_gateway().storage;
+            match storage.locate_current_objects(tenant, &[hash]).await.remove(0) {
+                ObjectStatus::Lost if is_stored_again => {}
+                ObjectStatus::Absent(_) if !is_stored_again => {}
+                status => panic!("{status:?}; is_stored_again = {is_stored_again}, {delay_s} s"),
+            }
+            tokio::time::sleep(Duration::from_secs(120)).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn records_expose_a_rolling_backup_whose_logs_are_those_of_a_stopped_cluster() {
+    for is_rolling in [false, true] {
+        let (directory, tasks) = (extract_fixture("e766293"), Tasks::simulated());
+        let disks = Vec::from_iter((0..NODE_COUNT).map(|node| load_disk(directory.path(), node)));
+        if is_rolling {
+            // The first copy lacks a record that was stored after it.
+            let disk = Arc::new(disks[0].clone());
+            let table = Table::open(disk, "object_records", <_>::default(), &tasks).unwrap();
+            let key = table.scan(Hash::default(), 1).unwrap()[0].0;
+            table.update_batch(&[key], |_, _| Update::Delete).unwrap();
+            table.sync().await.unwrap();
+        }
+        for (disk_nonce, disk) in (0..).zip(&disks) {
+            let mut copy = DirectoryCopy::open(Arc::new(disk.clone()), &tasks).unwrap().unwrap();
+            assert!(copy.needs_record_counts());
+            copy.record_counts = count_object_records(copy.disk.clone(), &tasks).unwrap();
+            copy.mark_for_restore(disk_nonce, <_>::default()).await.unwrap();
+        }
+        tasks.shut_down();
+        let cluster = Cluster::start_on_disks(disks).await;
+        let node = cluster.get_gateway();
+        for entry in node.control().list_unfinished_jobs().iter() {
+            node.jobs.cancel_job(entry.spec.tenant, entry.id).await.unwrap();
+        }
+        tokio::time::sleep(Duration::from_secs(120)).await;
+        let lost_segments = node.control().get_loss_registry().unwrap().lost_segments;
+        assert_eq!(!lost_segments.is_empty(), is_rolling);
     }
 }

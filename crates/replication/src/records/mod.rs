@@ -14,7 +14,7 @@ pub use backlog::start_announcements;
 pub use hedging::HedgePolicy;
 pub use packed::{EntryPacker, PackedEntries, PackedKeys};
 pub use ranges::PopulatedRanges;
-pub use replica::{RecordTable, register_handlers};
+pub use replica::{OBJECT_TABLE_NAME, RecordTable, count_object_records, register_handlers};
 pub use search::{Redundancy, is_unreachable, may_overlook_record};
 
 use crate::state::State;

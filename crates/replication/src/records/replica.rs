@@ -6,11 +6,15 @@ use crate::messages::{FoundRecords, ReadRecords, WriteRecords};
 use crate::objects::ObjectRecord;
 use crate::placement::{SegmentCache, is_extra_holder};
 use crate::state::{State, log_storage_error};
-use hashfold_model::{ChangeId, Hash, NodeIndex, Set, StepRecord};
+use hashfold_model::{ChangeId, Hash, NodeIndex, REPLICA_COUNT, Set, StepRecord};
 use hashfold_store::{Disk, Table, TableOptions, Update};
 use hashfold_transport::Tasks;
 use parking_lot::Mutex;
 use std::sync::Arc;
+
+pub const OBJECT_TABLE_NAME: &str = "object_records";
+/// [`count_object_records`] divides the ring by this many leading bits.
+const COUNTED_PREFIX_BITS: u32 = 12;
 
 pub struct RecordTable {
     pub table: Table,
@@ -34,6 +38,21 @@ impl RecordTable {
             backlog: Mutex::default(),
         })
     }
+}
+
+/// The number of object records on the `disk` of a stopped node, modulo [`REPLICA_COUNT`], in equal
+/// parts of the ring. `None` if the table is damaged. Blocks.
+pub fn count_object_records(
+    disk: Arc<dyn Disk>,
+    tasks: &Tasks,
+) -> hashfold_store::Result<Option<Vec<u8>>> {
+    let table = RecordTable::open(disk, OBJECT_TABLE_NAME, tasks)?.table;
+    let mut counts = vec![0; 1 << COUNTED_PREFIX_BITS];
+    table.visit_range(Hash([0; 32])..=Hash([u8::MAX; 32]), usize::MAX, |key, _| {
+        let count = &mut counts[(key.get_prefix() >> (u64::BITS - COUNTED_PREFIX_BITS)) as usize];
+        *count = (*count + 1) % REPLICA_COUNT as u8;
+    })?;
+    Ok((!table.has_lost_data()).then_some(counts))
 }
 
 impl State {

@@ -172,6 +172,8 @@ impl State {
                 .then(|| (record.get_handle(*hash), record.placement.position, nodes))
         };
         self.confirm_replicas(&Vec::from_iter(records.iter().filter_map(create_query))).await;
+        let stripes = records.iter().filter_map(|(hash, record)| record.locate_stripe(*hash));
+        self.verify_last_shards(Vec::from_iter(stripes)).await;
     }
 
     /// Makes `NotFound` of each record whose object no node has. It asks only for those that have lost

@@ -8,14 +8,15 @@ use super::{StripeLocation, StripeReader, StripeSurvey};
 use crate::objects::{ObjectRecord, Offer};
 use crate::state::{State, log_storage_error};
 use crate::{TransferMeter, Unavailable};
-use futures::future::join_all;
-use hashfold_model::{Location, NodeIndex, NodeList, Position, Stripe, TenantId};
+use futures::{StreamExt, future::join_all, stream};
+use hashfold_model::{Hash, Location, NodeIndex, NodeList, Position, Stripe, TenantId};
 use hashfold_store::{Cell, ChunkHashes};
 use smallvec::smallvec;
 use std::{collections::BTreeMap, sync::Arc};
 
 /// Each round replaces the nodes that failed in the previous one.
 const MAX_ROUND_COUNT: usize = 4;
+const CONCURRENT_VERIFICATION_COUNT: usize = 64;
 /// No tenant has this ID, so rebuilt shards have their own share of a holder's incoming uploads.
 const REPAIR_TENANT: TenantId = TenantId(u32::MAX);
 
@@ -201,13 +202,46 @@ impl State {
                     }
                 }
                 _ => {
-                    let completion = self.complete_stripe(StripeSurvey::new(location), true);
-                    location = completion.await.ok_or(Unavailable)?;
+                    match self.complete_stripe(StripeSurvey::new(location.clone()), true).await {
+                        Some(full_location) => location = full_location,
+                        // The holders drop their shards in favour of a later stripe. The next round
+                        // confirms that one, and does not override it.
+                        None if self.has_later_stripe(hash, &merged).await => {
+                            known = None;
+                            continue;
+                        }
+                        None => return Err(Unavailable),
+                    }
                 }
             }
             known = Some(merged);
         }
         Err(Unavailable)
+    }
+
+    async fn has_later_stripe(self: &Arc<Self>, hash: Hash, record: &ObjectRecord) -> bool {
+        let current = self.read_records::<ObjectRecord>(&[hash]).await.remove(0);
+        current.is_some_and(|current| current.stripe > record.stripe)
+    }
+
+    /// Has the live holders of each stripe read their shards if it can spare none of them. A holder
+    /// drops a damaged one.
+    pub async fn verify_last_shards(&self, locations: Vec<StripeLocation>) {
+        let (router, mut requests) = (self.create_router(), Vec::new());
+        for StripeLocation { stripe, holders } in locations {
+            let mut shards = Vec::from_iter((0..).zip(holders));
+            shards.retain(|(_, node)| router.view().is_up(*node) && router.is_live(*node));
+            if shards.len() == usize::from(stripe.code.data_count) {
+                requests.extend(shards.into_iter().map(|(index, node)| (node, stripe, index)));
+            }
+        }
+        let verify_shard = |(node, stripe, index): (NodeIndex, Stripe, u8)| async move {
+            let request = ConfirmShard { id: stripe.get_shard_id(index), reads_shard: true };
+            self.call(node, request, stripe.get_shard_bytes()).await;
+        };
+        stream::iter(requests)
+            .for_each_concurrent(CONCURRENT_VERIFICATION_COUNT, verify_shard)
+            .await
     }
 
     /// Decodes the blob into the cache, where the caller must have pinned it. If that fails, the

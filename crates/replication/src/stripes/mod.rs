@@ -46,7 +46,7 @@ pub struct StripeLocation {
 pub struct StripeState {
     pub queue: Mutex<queue::StripeQueue>,
     /// The local shards that may be dropped, and that this node therefore does not confirm.
-    marked_shards: Mutex<Set<ShardId>>,
+    pub marked_shards: Mutex<Set<ShardId>>,
     /// The blobs of the shards that have arrived since the last check of new shards.
     new_hashes: Mutex<Vec<Hash>>,
     /// The nodes that may have lost shards without a change of the view, since they have restarted.
@@ -76,7 +76,7 @@ impl Default for StripeState {
 
 pub fn start_tasks(state: &Arc<State>) {
     server::register_handlers(state);
-    backups::register_handlers(state);
+    backups::start_tasks(state);
     state.tasks.spawn(triggers::watch_placement(state.clone()));
     state.tasks.spawn(triggers::check_new_shards(state.clone()));
     state.tasks.spawn(reconciliation::run_reconciliations(state.clone()));

@@ -20,7 +20,7 @@ async fn start_cluster() -> Cluster {
 }
 
 /// Replaces the three disks with the record of `hash`.
-async fn lose_record(cluster: &mut Cluster, hash: Hash) {
+pub async fn lose_record(cluster: &mut Cluster, hash: Hash) {
     let view = cluster.get_gateway().control().subscribe_view().borrow().clone();
     replace_disks(cluster, &view.select_holders(hash.get_prefix())).await;
     wait_until("the registry lists the loss", async || {

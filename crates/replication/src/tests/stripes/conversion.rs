@@ -110,6 +110,16 @@ async fn a_deleted_stripe_does_not_decide_the_layout_of_a_later_upload() {
 
 #[tokio::test(start_paused = true)]
 async fn a_rolling_backup_has_the_blobs_that_are_converted_during_it() {
+    check_rolling_backup(0..0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rolling_backup_has_the_blobs_of_nodes_that_restart_before_their_copy() {
+    check_rolling_backup(8..17).await;
+}
+
+/// Converts the blobs after eight copies, and after a further restart of `restarted_nodes`.
+async fn check_rolling_backup(restarted_nodes: std::ops::Range<u32>) {
     use Layout::{Replicas, Stripes};
     for (first_layout, second_layout) in [(Replicas, Stripes), (Stripes, Replicas)] {
         let (options, policy) = create_options();
@@ -118,6 +128,11 @@ async fn a_rolling_backup_has_the_blobs_that_are_converted_during_it() {
         let (blobs, mut snapshots) = (cluster.upload_scattered_blobs(30).await, Vec::new());
         for node in 0..17 {
             if node == 8 {
+                for node in restarted_nodes.clone() {
+                    sleep(Duration::from_secs(5)).await;
+                    cluster.crash_node(node);
+                    cluster.restart_node(node);
+                }
                 policy.lock().uploads = second_layout;
                 policy.lock().converts_existing = true;
                 sleep(3 * GRACE_PERIOD).await;

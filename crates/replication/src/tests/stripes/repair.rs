@@ -1,7 +1,8 @@
 //! Repair, handoff, scrub, loss and collection of stripes.
 
 use super::*;
-use hashfold_model::{MemberRole, Set};
+use crate::stripes::{StripeLocation, StripeSurvey};
+use hashfold_model::{MemberRole, Set, Stripe};
 use hashfold_store::Disk;
 
 fn corrupt_shards(node: &TestNode) {
@@ -243,4 +244,50 @@ async fn an_input_is_missing_once_damage_has_taken_its_last_spare_shard() {
     assert!(
         cluster.get_replication(9).find_stored_objects(TENANT, &hashes, false).await.is_empty()
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stripe_whose_last_spare_shard_is_damaged_does_not_count_as_readable() {
+    for (failure_count, is_readable) in [(3, true), (4, false)] {
+        let cluster = start_cluster(16);
+        let blobs = cluster.upload_scattered_blobs(1).await;
+        let mut holders = cluster.list_shard_holders(&blobs[0].0);
+        holders.retain(|node| *node != HOME);
+        corrupt_shards(cluster.get_node(holders[4]));
+        cluster.fail_nodes(&holders[..failure_count]);
+        let (replication, hashes) = (cluster.get_replication(HOME), list_hashes(&blobs));
+        assert_eq!(replication.are_closures_readable(TENANT, &hashes).await, is_readable);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_writer_whose_stripe_is_overridden_and_no_longer_confirmed_accepts_the_later_one() {
+    let cluster = start_cluster(20);
+    let blobs = cluster.upload_scattered_blobs(1).await;
+    let (handle, state) = (blobs[0].0.handle(), &cluster.get_replication(HOME).state);
+    let read_location = async || {
+        let record = state.read_records::<ObjectRecord>(&[handle.hash]).await.remove(0);
+        record.unwrap().locate_stripe(handle.hash).unwrap()
+    };
+    let first = read_location().await;
+    state.fetch_objects(vec![create_location(&blobs[0].0, &[])], &TransferMeter::default()).await;
+    let stripe = Stripe { position: !first.stripe.position, ..first.stripe };
+    let survey = StripeSurvey::new(StripeLocation { stripe, holders: NodeList::new() });
+    let second = state.complete_stripe(survey, true).await.unwrap();
+    // This holder is about to drop its shard.
+    let mut shards = (0..).zip(&second.holders);
+    let (index, holder) = shards.find(|(_, node)| !first.holders.contains(node)).unwrap();
+    let marked_shards = &cluster.get_replication(*holder).state.stripes.marked_shards;
+    marked_shards.lock().extend([stripe.get_shard_id(index)]);
+
+    let record = ObjectRecord::without_placement(handle);
+    let overriding = async {
+        while read_location().await != second {
+            sleep(Duration::from_millis(1)).await;
+        }
+        state.commit_stripe(first.clone(), record.clone()).await
+    };
+    let results = tokio::join!(state.commit_stripe(second.clone(), record.clone()), overriding);
+    assert_eq!(results, (Ok(()), Ok(())));
+    cluster.assert_fetchable_without_caches(&blobs).await;
 }
