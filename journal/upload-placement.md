@@ -53,3 +53,28 @@ fullest home's multiples of the mean, for three seeds. Two steps read each input
 | 1 | 1.72, 2.05, 1.60 | 1.72, 2.09, 1.85 | 1.07, 1.09, 1.08 | 1.12, 1.11, 1.11 |
 | 4 | 1.79, 1.75, 1.78 | 1.81, 1.71, 1.85 | 1.08, 1.09, 1.07 | 1.09, 1.11, 1.15 |
 | 499 | 1.87, 1.91, 1.70 | 1.86, 2.05, 1.81 | 1.06, 1.07, 1.06 | 1.08, 1.08, 1.09 |
+
+## What the plan alone moves
+
+The same model plans the job on those uploads, with the kernels' real result sizes, and stripes from 12 MiB. Its *load* is 1 ms a step, 1 ns a byte read, and 10 ns a byte
+at each end of a transfer. A loss plans one worker's steps again on its range of 50, averaged over ten workers. Each cell has three seeds. None of this has run on machines.
+
+| change | measure | before | after |
+| --- | --- | --- | --- |
+| A gatherer reads its own stripes, and is the node with the fewest among the faster half of the survey | MB that it sends | 132, 132, 132 | 14, 0, 13 |
+| | its load, s | 2.77, 2.77, 2.77 | 1.96, 1.54, 1.95 |
+| | GB of snapshots that move in the job | 0.13 | 0 |
+| A large input without a holder adds its fetch to its reader's load | the most MB that one worker decodes, with 20 homes absent | 49, 49, 49 | 33, 33, 49 |
+| | the highest load then, s | 3.11, 3.29, 3.33 | 3.00, 3.01, 3.17 |
+| A step stays with its input, up to two quotas, if the transfer takes more CPU time than the step | MB of replicas that move after a loss | 67, 72, 63 | 2, 6, 2 |
+| An owner ignores the holders of shared inputs | lost steps on the references' holders, some of which are in range | 26, 28, 29 | 9, 12, 12 |
+
+The planner's three changes were measured together, and each row shows what its change aims at. An owner also keeps the root's plan when a home is not ready, and plans only that home's steps again. That has only a test.
+
+- **A wrong guess:** the planner was expected to move the stripes of full homes. Even with drawn homes, it sent only the gatherer's, since replicated steps make room. So the gain of the ledger in
+  this model is 9.6 to 10.4 GB of results against 8.0 to 8.6, and at most 475 to 498 steps on a worker against 431 to 439. The highest load of a healthy job stayed at 2.9 s.
+- **Results still move 8.0 to 8.6 GB,** in 52,000 values. A series has 5.6 homes on average, so its fields travel to the climatology, and that travels back. With every step on its input's first holder it is 7.5 GB.
+  The highest loads are now 2.7 to 2.9 s, against a median of 2.2.
+- **Fewer homes for a batch would reduce both.** Four homes of 64 MiB move 4.6 to 5.0 GB, with a highest load of 2.4 to 2.5 s. Two of 128 MiB move 3.1 to 3.4 GB, with 2.2 to 2.4 s. They were not chosen,
+  because a single uploader would use only that many nodes at a time, and so would a small graph of long steps.
+- **A home that is down before the job has substitutes,** which the planner takes for holders. The fullest decodes 66 to 83 MB. That was kept, since a substitute caches the blob for later jobs.

@@ -121,6 +121,8 @@ fn plan_upload(
 struct UnplacedObjects(Vec<Option<Location>>);
 
 impl PlanningState for UnplacedObjects {
+    const PRECEDES_UPLOAD: bool = true;
+
     fn find_location(&self, value: ValueId) -> Option<&Location> {
         let ValueId::Object(index) = value else { return None };
         self.0[index as usize].as_ref()

@@ -3,7 +3,8 @@
 use super::*;
 use crate::Source;
 use hashfold_model::{
-    Application, Edge, GraphBuilder, Handle, Kind, Label, Member, Operation, TenantId,
+    Application, Edge, GraphBuilder, Handle, Kind, Label, Member, Operation, REPLICA_COUNT, Set,
+    TenantId,
 };
 use hashfold_scheduler::HomeLedger;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
@@ -16,6 +17,7 @@ const SNAPSHOT_BYTES: u64 = 4_150_000;
 /// The size factors of the series, with their cumulative shares.
 const SIZE_CLASSES: [(u64, f64); 4] = [(1, 0.70), (2, 0.92), (4, 0.99), (8, 1.0)];
 const BATCH_BYTES: u64 = 256 << 20;
+const MIN_STRIPED_BYTES: u64 = 12 << 20;
 
 /// An input's `consumer` is its index in the workload.
 fn create_input(seed: u64, index: usize, size: u64) -> LocalObject {
@@ -144,5 +146,106 @@ fn separate_uploads_balance_the_bytes_and_the_inputs_of_the_homes() {
         }
         let ratios = [sizes, counts].map(|loads| compute_peak_ratio(&loads));
         assert!(ratios.iter().all(|ratio| *ratio < 1.15), "{uploader_count} uploaders: {ratios:?}");
+    }
+}
+
+struct StoredObjects(Vec<Option<Location>>);
+
+impl PlanningState for StoredObjects {
+    fn find_location(&self, value: ValueId) -> Option<&Location> {
+        let ValueId::Object(index) = value else { return None };
+        self.0[index as usize].as_ref()
+    }
+}
+
+/// The bytes that a plan alone moves, apart from the references.
+#[derive(Default)]
+struct Transfers {
+    snapshot_bytes: u64,
+    result_bytes: u64,
+    /// By reader: the stripes whose home is no worker.
+    decoded_bytes: Map<NodeIndex, u64>,
+}
+
+/// The real size of a step's result, which the planner does not know.
+fn compute_result_size(operation: &Operation, first_input_bytes: u64) -> u64 {
+    let Operation::Apply(Application { args, .. }) = operation else { unreachable!() };
+    match &*args[0] {
+        "decode" | "regrid" => first_input_bytes / 4,
+        "climatology" => first_input_bytes,
+        "anomaly" => first_input_bytes / 16,
+        "regions" | "trend" => 256,
+        _ => 64 << 10,
+    }
+}
+
+fn plan_transfers(graph: &Graph, state: &StoredObjects, nodes: &[NodeIndex]) -> Transfers {
+    let topology = Topology::new(graph, &[graph.step_count() as u32 - 1]);
+    let workers = nodes.iter().map(|&node| WorkerCapacity { node, slot_count: 1 });
+    let planner = Planner {
+        graph,
+        topology: &topology,
+        state,
+        workers: &Vec::from_iter(workers),
+        first_node: 0,
+        policy: Default::default(),
+        max_gatherer_count: 1,
+        fast_nodes: &[],
+    };
+    let (mut transfers, mut copies) = (Transfers::default(), Set::default());
+    let mut results = vec![(0, 0); graph.step_count()];
+    for (&step, node) in topology.order().iter().zip(planner.plan_steps(topology.order()).nodes) {
+        let mut first_input_bytes = None;
+        for value in graph.get_edges(step).iter().filter_map(|edge| ValueId::from_edge(*edge)) {
+            let (size, holders, total) = match (value, state.find_location(value)) {
+                (ValueId::Step(input), _) => {
+                    let (size, producer) = &results[input as usize];
+                    (*size, std::slice::from_ref(producer), &mut transfers.result_bytes)
+                }
+                (_, Some(Location { handle, holders })) if !topology.is_shared(value) => {
+                    let total = match holders.iter().any(|holder| nodes.contains(holder)) {
+                        true => &mut transfers.snapshot_bytes,
+                        false => transfers.decoded_bytes.entry(node).or_default(),
+                    };
+                    (handle.size, &holders[..], total)
+                }
+                _ => continue,
+            };
+            first_input_bytes.get_or_insert(size);
+            *total += size * u64::from(!holders.contains(&node) && copies.insert((value, node)));
+        }
+        let size = compute_result_size(graph.get_operation(step), first_input_bytes.unwrap());
+        results[step as usize] = (size, node);
+    }
+    transfers
+}
+
+#[test]
+fn the_plan_moves_no_snapshot_and_spreads_the_stripes_of_absent_homes() {
+    let (view, snapshots) = (create_view(), create_snapshots(1));
+    let references = Vec::from_iter((0..5).map(|index| create_input(0, index, 2 << 20)));
+    let graph = create_graph(&snapshots, &references);
+    let mut positions = upload_snapshots(&snapshots, NODE_COUNT);
+    positions.extend(references.iter().map(|reference| reference.handle.hash.get_prefix()));
+    let locate_object = |(&LocalObject { handle, .. }, position)| {
+        let mut holders = view.select_holders(position);
+        holders.truncate(if handle.size >= MIN_STRIPED_BYTES { 1 } else { REPLICA_COUNT });
+        (handle.hash, Location { handle, holders })
+    };
+    let mut locations =
+        Map::from_iter(snapshots.iter().chain(&references).zip(positions).map(locate_object));
+    let state = StoredObjects(graph.objects().iter().map(|h| locations.remove(h)).collect());
+    for absent_count in [0, 20] {
+        let is_present = |node: &NodeIndex| !node.is_multiple_of(25) || node / 25 >= absent_count;
+        let nodes = Vec::from_iter((0..NODE_COUNT as u32).filter(is_present));
+        let Transfers { snapshot_bytes, result_bytes, decoded_bytes } =
+            plan_transfers(&graph, &state, &nodes);
+        assert_eq!(snapshot_bytes, 0, "{absent_count} absent");
+        assert!(result_bytes < 9_000_000_000, "{absent_count} absent: {result_bytes}");
+        assert_eq!(decoded_bytes.is_empty(), absent_count == 0);
+        assert!(
+            decoded_bytes.values().all(|size| *size <= 12 * SNAPSHOT_BYTES),
+            "{decoded_bytes:?}"
+        );
     }
 }

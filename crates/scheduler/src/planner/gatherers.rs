@@ -6,7 +6,7 @@
 use super::estimates::Estimates;
 use super::{PlacementPolicy, Planner, PlanningState};
 use crate::ValueId;
-use hashfold_model::{Graph, StepIndex};
+use hashfold_model::{Graph, Location, Map, NodeIndex, StepIndex};
 
 /// What receiving one input costs a step's home.
 const RECEPTION_NS: u64 = 700_000;
@@ -22,6 +22,28 @@ pub fn may_need_gatherer(graph: &Graph, worker_count: usize) -> bool {
     graph.step_count() as u64 >= MIN_STEPS_PER_SLOT * worker_count as u64
         && (0..graph.step_count() as StepIndex)
             .any(|step| graph.get_edges(step).len() > worker_count / 2)
+}
+
+/// The planner's `fast_nodes`, with the faster half ordered by the bytes that only that node has, in
+/// objects of at least `min_object_bytes`. A gatherer must read those itself, or send them.
+pub(super) fn order_gatherer_candidates<S: PlanningState>(
+    planner: &Planner<'_, S>,
+    min_object_bytes: u64,
+) -> Vec<NodeIndex> {
+    let mut sole_bytes = Map::<NodeIndex, u64>::default();
+    for index in 0..planner.graph.objects().len() as u32 {
+        if let Some(Location { handle, holders }) =
+            planner.state.find_location(ValueId::Object(index))
+            && let [home] = holders[..]
+            && handle.size >= min_object_bytes
+        {
+            let total = sole_bytes.entry(home).or_default();
+            *total = total.saturating_add(handle.size);
+        }
+    }
+    let mut nodes = planner.fast_nodes.to_vec();
+    nodes[..planner.fast_nodes.len() / 2].sort_by_key(|node| sole_bytes.get(node));
+    nodes
 }
 
 /// Returns those of `steps` that need a gatherer, each with the index of its gatherer.

@@ -34,6 +34,9 @@ pub struct WorkerCapacity {
 
 /// What the planner knows about a run.
 pub trait PlanningState {
+    /// The objects will be stored where their first consumers are planned, so none is fetched.
+    const PRECEDES_UPLOAD: bool = false;
+
     /// The size and holders of a value that exists. Among equal holders, the first is preferred.
     fn find_location(&self, value: ValueId) -> Option<&Location>;
 
@@ -68,7 +71,7 @@ pub struct Plan {
     pub nodes: Vec<NodeIndex>,
     /// A lower rank runs first. A consumer's rank is never below that of its inputs.
     pub ranks: Vec<u32>,
-    /// The workers that only receive the inputs of wide steps, and execute those.
+    /// The workers that receive the inputs of wide steps, and execute little besides those.
     pub gatherers: NodeList,
 }
 

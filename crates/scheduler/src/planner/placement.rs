@@ -6,15 +6,15 @@
 
 use super::chains::Chains;
 use super::estimates::{Estimates, iterate_data_inputs};
-use super::gatherers::list_gathering_steps;
+use super::gatherers::{list_gathering_steps, order_gatherer_candidates};
 use super::holders::{HeldStep, balance_steps};
 use super::{PlacementPolicy, Planner, PlanningState};
 use crate::ValueId;
 use hashfold_model::{Map, NodeIndex, NodeList, StepIndex};
 
 const TRANSFER_NS_PER_BYTE: u64 = 8;
-/// The part of a transfer that takes the receiver's core, and so overlaps no execution.
-const RECEPTION_NS_PER_BYTE: u64 = 3;
+/// The part of a transfer that takes the core of the sender, and again that of the receiver.
+const ENDPOINT_NS_PER_BYTE: u64 = 3;
 /// What a remote intermediate costs besides its bytes. A stored input is fetched ahead of time.
 const LATENCY_NS: u64 = 100_000;
 const REQUEST_NS: u64 = 10_000;
@@ -64,6 +64,8 @@ struct Placement<'a, S> {
     receivers: Map<ValueId, usize>,
     /// The worker that last read each input of `find_held_input` that has several consumers.
     readers: Map<ValueId, usize>,
+    /// For a step of the current level whose large input no worker holds, the time to fetch that.
+    receptions_ns: Map<StepIndex, u64>,
     /// The cost of the current level's steps on each worker.
     loads: SparseTotals,
     quota_per_slot: u64,
@@ -71,7 +73,7 @@ struct Placement<'a, S> {
     savings: SparseTotals,
     /// The worker that receives the steps that nothing attracts.
     cursor: usize,
-    /// The workers that get only wide steps.
+    /// The workers that get only wide steps, and those whose large inputs they would have to send.
     gatherers: Vec<usize>,
 }
 
@@ -93,6 +95,7 @@ pub(super) fn place_steps<S: PlanningState>(
         step_workers: vec![UNPLACED; planner.graph.step_count()],
         receivers: Map::default(),
         readers: Map::default(),
+        receptions_ns: Map::default(),
         loads: SparseTotals::new(workers.len()),
         quota_per_slot: 0,
         savings: SparseTotals::new(workers.len()),
@@ -122,9 +125,11 @@ impl<S: PlanningState> Placement<'_, S> {
     }
 
     fn is_allowed(&self, step: StepIndex, worker: usize) -> bool {
-        let node = self.planner.workers[worker].node;
-        !self.planner.state.list_excluded_nodes(step).contains(&node)
-            && !self.gatherers.contains(&worker)
+        !self.is_excluded(step, worker) && !self.gatherers.contains(&worker)
+    }
+
+    fn is_excluded(&self, step: StepIndex, worker: usize) -> bool {
+        self.planner.state.list_excluded_nodes(step).contains(&self.planner.workers[worker].node)
     }
 
     /// Gatherers for which no fast node is known are spread over the cluster.
@@ -132,8 +137,11 @@ impl<S: PlanningState> Placement<'_, S> {
         steps.retain(|(step, _)| self.chains.is_head(*step));
         let count = steps.iter().map(|(_, index)| index + 1).max().unwrap_or(0);
         let worker_count = self.planner.workers.len();
-        let fast_workers =
-            self.planner.fast_nodes.iter().filter_map(|node| self.find_worker(*node));
+        if count == 0 {
+            return;
+        }
+        let fast_nodes = order_gatherer_candidates(self.planner, MIN_HELD_BYTES);
+        let fast_workers = fast_nodes.iter().filter_map(|node| self.find_worker(*node));
         let others = (1..=count)
             .map(|index| (self.cursor + index * worker_count / (count + 1)) % worker_count);
         for worker in Vec::from_iter(fast_workers.chain(others)) {
@@ -163,8 +171,14 @@ impl<S: PlanningState> Placement<'_, S> {
     /// starts beside the earlier reader of its input, whose bytes may still be in memory there.
     fn place_held_steps(&mut self, steps: &[StepIndex]) -> Vec<StepIndex> {
         let (mut held_steps, mut choices) = (Vec::new(), Vec::new());
+        let mut total_reception_ns = 0;
         for step in steps.iter().copied() {
             let Some(input) = self.find_held_input(step) else { continue };
+            if !S::PRECEDES_UPLOAD && self.iterate_holders(input).next().is_none() {
+                let reception_ns = self.estimate_transfer_ns(input, TRANSFER_NS_PER_BYTE);
+                self.receptions_ns.insert(step, reception_ns);
+                total_reception_ns += reception_ns;
+            }
             self.compute_savings(step);
             let SparseTotals { totals, workers } = &self.savings;
             let Some(best) = workers.iter().copied().max_by_key(|w| totals[*w]) else { continue };
@@ -173,11 +187,12 @@ impl<S: PlanningState> Placement<'_, S> {
             let reader = self.readers.get(&input).filter(|w| totals[**w] >= min_saving);
             held_steps.push((step, input));
             choices.push(HeldStep {
-                cost_ns: self.chains.get_cost_ns(step),
+                cost_ns: self.get_cost_ns(step),
                 holders: holders.map(|worker| *worker as u32).collect(),
                 worker: *reader.unwrap_or(&best) as u32,
             });
         }
+        self.quota_per_slot += total_reception_ns / self.slot_count;
         if held_steps.is_empty() {
             return steps.to_vec();
         }
@@ -195,6 +210,16 @@ impl<S: PlanningState> Placement<'_, S> {
             }
         }
         steps.iter().copied().filter(|step| self.step_workers[*step as usize] == UNPLACED).collect()
+    }
+
+    fn get_cost_ns(&self, step: StepIndex) -> u64 {
+        self.chains.get_cost_ns(step) + self.receptions_ns.get(&step).unwrap_or(&0)
+    }
+
+    /// One consumer's part of the time, since a value moves to a node once.
+    fn estimate_transfer_ns(&self, value: ValueId, ns_per_byte: u64) -> u64 {
+        let consumer_count = u64::from(self.planner.topology.count_consumers(value).max(1));
+        self.estimates.estimate_size(self.planner.state, value) * ns_per_byte / consumer_count
     }
 
     fn get_slot_count(&self, worker: usize) -> u64 {
@@ -219,6 +244,7 @@ impl<S: PlanningState> Placement<'_, S> {
         let total_ns: u64 = steps.iter().map(|step| self.chains.get_cost_ns(*step)).sum();
         self.quota_per_slot = total_ns / self.slot_count;
         self.loads.clear();
+        self.receptions_ns.clear();
         if self.planner.policy == PlacementPolicy::Random {
             for step in steps.iter().copied() {
                 let draw = u64::from(step).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 33;
@@ -242,27 +268,36 @@ impl<S: PlanningState> Placement<'_, S> {
         for step in remaining {
             self.compute_savings(step);
             let next_worker = self.advance_cursor(step);
+            let input = self.find_held_input(step);
             let compute_delay = |worker: &usize| {
-                let wait_ns = self.predict_wait_ns(step, *worker) as i64;
+                let tolerance_ns = input.map_or(0, |i| self.compute_tolerance_ns(step, i, *worker));
+                let wait_ns = self.predict_wait_ns(step, *worker) as i64 - tolerance_ns as i64;
                 (wait_ns - self.savings.totals[*worker] as i64, self.loads.totals[*worker])
             };
             let candidates = self.savings.workers.iter().copied().chain([next_worker]);
             let worker = candidates.min_by_key(compute_delay).unwrap_or(next_worker);
-            self.add_transfer_load(step, worker);
+            input.into_iter().for_each(|input| self.add_transfer_load(input, worker));
             self.assign_step(step, worker);
         }
     }
 
+    /// The wait that `step` accepts on a worker that has `input`, if moving that takes more CPU time
+    /// than the step. The step's estimate may be far too low, so a worker keeps at most two quotas.
+    fn compute_tolerance_ns(&self, step: StepIndex, input: ValueId, worker: usize) -> u64 {
+        let receiver = self.receivers.get(&input).copied();
+        let has_input = self.iterate_holders(input).chain(receiver).any(|other| other == worker);
+        let transfer_ns = self.estimate_transfer_ns(input, 2 * ENDPOINT_NS_PER_BYTE);
+        match has_input && transfer_ns > self.chains.get_cost_ns(step) {
+            true => self.quota_per_slot.max(self.get_cost_ns(step)),
+            false => 0,
+        }
+    }
+
     /// A worker that fetches large inputs has time for far fewer steps than one that holds them.
-    fn add_transfer_load(&mut self, step: StepIndex, worker: usize) {
-        if let Some(input) = self.find_held_input(step)
-            && self.savings.totals[worker]
-                < self.savings.workers.iter().map(|w| self.savings.totals[*w]).max().unwrap_or(0)
-                    / 2
-        {
-            let size = self.estimates.estimate_size(self.planner.state, input);
-            let consumer_count = u64::from(self.planner.topology.count_consumers(input).max(1));
-            self.loads.add(worker, size * RECEPTION_NS_PER_BYTE / consumer_count);
+    fn add_transfer_load(&mut self, input: ValueId, worker: usize) {
+        let best_saving = self.savings.workers.iter().map(|w| self.savings.totals[*w]).max();
+        if self.savings.totals[worker] < best_saving.unwrap_or(0) / 2 {
+            self.loads.add(worker, self.estimate_transfer_ns(input, ENDPOINT_NS_PER_BYTE));
         }
     }
 
@@ -285,8 +320,13 @@ impl<S: PlanningState> Placement<'_, S> {
             let receiver = (consumer_count > 1).then(|| self.receivers.get(&value)).flatten();
             let receiver = receiver.filter(|worker| !holders.clone().any(|h| h == **worker));
             let mut weight_ns = saving_ns;
+            // Sending the value would take more of a gatherer's time than the step does.
+            let is_sole_copy =
+                || size >= MIN_HELD_BYTES && self.iterate_holders(source).count() == 1;
             for worker in holders.chain(receiver.copied()) {
-                if self.is_allowed(step, worker) {
+                if !self.is_excluded(step, worker)
+                    && (!self.gatherers.contains(&worker) || is_sole_copy())
+                {
                     savings.add(worker, weight_ns);
                 }
                 weight_ns = saving_ns - saving_ns / LATER_HOLDER_DIVISOR;
@@ -297,7 +337,7 @@ impl<S: PlanningState> Placement<'_, S> {
 
     /// How much later than the rest of its level `step` would finish on `worker`.
     fn predict_wait_ns(&self, step: StepIndex, worker: usize) -> u64 {
-        let (cost_ns, slot_count) = (self.chains.get_cost_ns(step), self.get_slot_count(worker));
+        let (cost_ns, slot_count) = (self.get_cost_ns(step), self.get_slot_count(worker));
         let quota_ns = self.quota_per_slot.max(cost_ns) * slot_count;
         match (self.loads.totals[worker] + cost_ns / 2).checked_sub(quota_ns) {
             Some(excess_ns @ 1..) => cost_ns / 2 + excess_ns / slot_count,
@@ -307,7 +347,7 @@ impl<S: PlanningState> Placement<'_, S> {
 
     /// Moves the cursor to the next worker with room for `step`, raising the quotas if none has.
     fn advance_cursor(&mut self, step: StepIndex) -> usize {
-        let (cost_ns, worker_count) = (self.chains.get_cost_ns(step), self.planner.workers.len());
+        let (cost_ns, worker_count) = (self.get_cost_ns(step), self.planner.workers.len());
         loop {
             let has_room = |worker: &usize| {
                 let load_ns = self.loads.totals[*worker];
@@ -336,7 +376,7 @@ impl<S: PlanningState> Placement<'_, S> {
         for member in self.chains.iterate_steps(step) {
             self.step_workers[member as usize] = worker as u32;
         }
-        self.loads.add(worker, self.chains.get_cost_ns(step));
+        self.loads.add(worker, self.get_cost_ns(step));
         let attracting_counts = 2..(BROADCAST_CONSUMERS_PER_WORKER * workers.len()) as u32;
         for (_, value) in iterate_data_inputs(graph, step) {
             if attracting_counts.contains(&topology.count_consumers(value))

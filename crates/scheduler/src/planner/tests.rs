@@ -8,6 +8,7 @@ struct Scenario {
     builder: GraphBuilder,
     locations: Map<u32, Location>,
     steps: Vec<StepIndex>,
+    fast_nodes: Vec<NodeIndex>,
 }
 
 impl PlanningState for Map<u32, Location> {
@@ -83,7 +84,7 @@ impl Scenario {
             workers,
             first_node: 0,
             policy: Default::default(),
-            fast_nodes: &[],
+            fast_nodes: &self.fast_nodes,
             max_gatherer_count: node_count as usize / 48,
         };
         let Plan { nodes, ranks, .. } = planner.plan_steps(topology.order());
@@ -261,4 +262,53 @@ fn steps_with_several_holders_make_room_for_those_with_one() {
     assert!(steps.iter().all(|(step, holders)| holders.contains(&choices.get_node(*step))));
     let counts = choices.count_by_node(&Vec::from_iter(steps.iter().map(|entry| entry.0)), 4);
     assert!(counts.iter().all(|count| (34..=46).contains(count)), "{counts:?}");
+}
+
+/// Node 0 is the only holder of `first_count` inputs, and each other node of 20.
+fn create_sole_copies(node_count: u32, first_count: usize) -> (Scenario, Vec<StepIndex>) {
+    let mut scenario = Scenario::default();
+    let homes = (1..node_count).flat_map(|node| [node; 20]);
+    let add_step = |home| {
+        let input = scenario.add_input(16 * MEGABYTE, &[home]);
+        scenario.add_step(&[input])
+    };
+    let steps = std::iter::repeat_n(0, first_count).chain(homes).map(add_step).collect();
+    (scenario, steps)
+}
+
+#[test]
+fn a_home_keeps_up_to_two_quotas_of_steps_that_cost_less_than_sending_their_inputs() {
+    for (first_count, expected_counts) in [(45, 45..=45), (200, 58..=100)] {
+        let (scenario, steps) = create_sole_copies(20, first_count);
+        let counts = scenario.plan(20, 1).count_by_node(&steps, 20);
+        assert!(expected_counts.contains(&counts[0]), "{first_count} inputs: {counts:?}");
+    }
+}
+
+#[test]
+fn a_gatherer_is_a_fast_node_with_few_sole_copies_and_sends_none() {
+    let (mut scenario, steps) = create_sole_copies(48, 3);
+    let sum = scenario.add_consumer(&steps);
+    scenario.fast_nodes = vec![5, 0, 7, 9];
+    let choices = scenario.plan(48, 1);
+    assert_eq!([sum, steps[0], steps[1], steps[2]].map(|step| choices.get_node(step)), [0; 4]);
+    assert_eq!(choices.count_by_node(&steps, 48)[0], 3);
+}
+
+#[test]
+fn inputs_without_a_live_holder_are_spread_evenly_and_read_by_one_worker_each() {
+    let mut scenario = Scenario::default();
+    // Only the first four of the 16 workers have room.
+    for home in (4..16).flat_map(|node| [node; 20]) {
+        let input = scenario.add_input(4 * MEGABYTE, &[home]);
+        scenario.add_step(&[input]);
+    }
+    let add_readers = |_| {
+        let input = scenario.add_input(16 * MEGABYTE, &[99]);
+        [(); 2].map(|()| scenario.add_step(&[input]))
+    };
+    let readers = Vec::from_iter((0..4).map(add_readers));
+    let choices = scenario.plan(16, 1);
+    let nodes = Vec::from_iter(readers.iter().map(|steps| steps.map(|s| choices.get_node(s))));
+    assert_eq!(nodes, [[0; 2], [1; 2], [2; 2], [3; 2]]);
 }

@@ -14,6 +14,11 @@ const MIN_RANGE_WORKER_COUNT: usize = 4;
 /// Moving an input of this size costs more than contacting a worker outside the range.
 const MIN_ATTRACTING_INPUT_BYTES: u64 = 256 << 10;
 
+/// `workers` are sorted.
+pub(super) fn contains_node(workers: &[WorkerCapacity], node: NodeIndex) -> bool {
+    workers.binary_search_by_key(&node, |worker| worker.node).is_ok()
+}
+
 /// Where the value of an export goes.
 #[derive(Default)]
 pub(crate) struct ExportRoute {
@@ -82,7 +87,8 @@ impl PartitionPlacement {
         route.exports = destinations.into();
     }
 
-    /// `None` unless the root has given each of `steps` a home among `workers`, which are sorted.
+    /// `None` unless the root has given each of `steps` a home. A partition's homes need not be among
+    /// `workers`. A whole graph is better planned anew, since it may need another gatherer.
     pub fn take_root_plan(
         &mut self,
         step_count: usize,
@@ -96,7 +102,7 @@ impl PartitionPlacement {
         (0..).zip(&plan).for_each(|(index, planned)| indexes[planned.step as usize] = index);
         let find_home = |step: &StepIndex| {
             let PlannedStep { home, rank, .. } = *plan.get(indexes[*step as usize] as usize)?;
-            workers.binary_search_by_key(&home, |worker| worker.node).ok().map(|_| (home, rank))
+            (!self.home_range.is_empty() || contains_node(workers, home)).then_some((home, rank))
         };
         let (nodes, ranks) = steps.iter().map(find_home).collect::<Option<_>>()?;
         Some(Plan { nodes, ranks, gatherers: Default::default() })
@@ -105,7 +111,7 @@ impl PartitionPlacement {
 
 impl Placement {
     /// The workers on which an owner plans `steps` again, so that it keeps contacting few nodes: those
-    /// of its range, and the holders of large inputs. Returns `None` if the plan needs all `workers`.
+    /// of its range, and the holders of large inputs that are not shared. Returns `None` if the plan needs all `workers`.
     pub(super) fn select_nearby_workers(
         &self,
         dependencies: &Dependencies,
@@ -124,6 +130,8 @@ impl Placement {
         }
         for edge in steps.iter().flat_map(|step| dependencies.graph.get_edges(*step)) {
             if let Some(value) = ValueId::from_edge(*edge)
+                && !dependencies.topology.is_shared(value)
+                && !self.partition.is_shared_value(value)
                 && let Some(location) = self.find_location(dependencies, value)
                 && location.handle.size >= MIN_ATTRACTING_INPUT_BYTES
             {

@@ -1,5 +1,6 @@
 //! Decides which steps must run, and reassigns them when workers or values are lost.
 
+use super::partition::contains_node;
 use super::value_probe::ProbedRun;
 use super::{PinHolder, Placement, ValueRequests};
 use crate::PlanningState;
@@ -7,7 +8,7 @@ use crate::planner::{Plan, Planner};
 use crate::progress::dependencies::{Availability, Dependencies, Role};
 use crate::progress::verification::Verification;
 use crate::{DemandLevel, PlannedStep, ValueId, WorkerCapacity};
-use hashfold_model::{Location, NodeIndex, Outcome, Set, StepIndex};
+use hashfold_model::{Location, Map, NodeIndex, Outcome, Set, StepIndex};
 
 /// What the run needs of a step. Each includes the previous ones.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -151,25 +152,20 @@ impl Placement {
             return;
         }
         let root_plan = self.partition.take_root_plan(dependencies.steps.len(), &steps, &workers);
-        let nearby_workers = root_plan
-            .is_none()
-            .then(|| self.select_nearby_workers(dependencies, &steps, &workers))
-            .flatten();
         let is_first_plan =
             root_plan.is_none() && !self.has_ranks && self.partition.home_range.is_empty();
-        let planner = Planner {
-            graph: &dependencies.graph,
-            topology: &dependencies.topology,
-            state: &PlannedRun { placement: self, dependencies },
-            workers: nearby_workers.as_ref().unwrap_or(&workers),
-            first_node: dependencies.local_node,
-            policy: self.policy,
-            fast_nodes: &self.fast_nodes,
-            // Workers learn the gatherers from their first assignment.
-            max_gatherer_count: if is_first_plan { self.max_gatherer_count } else { 0 },
+        // Workers learn the gatherers from their first assignment.
+        let max_gatherer_count = if is_first_plan { self.max_gatherer_count } else { 0 };
+        let Plan { nodes, ranks, gatherers } = match root_plan {
+            Some(plan) => self.replace_unready_homes(dependencies, &steps, &workers, plan),
+            None => self.run_planner(
+                dependencies,
+                &steps,
+                &workers,
+                &Map::default(),
+                max_gatherer_count,
+            ),
         };
-        let Plan { nodes, ranks, gatherers } =
-            root_plan.unwrap_or_else(|| planner.plan_steps(&steps));
         if is_first_plan {
             dependencies.context.gatherers = gatherers;
         }
@@ -205,6 +201,50 @@ impl Placement {
         for (_, step, node) in choices {
             self.dispatcher.assign_step(step, node, is_replanned);
         }
+    }
+
+    /// `kept_homes` has the steps that are assigned together with `steps`.
+    fn run_planner(
+        &self,
+        dependencies: &Dependencies,
+        steps: &[StepIndex],
+        workers: &[WorkerCapacity],
+        kept_homes: &Map<StepIndex, NodeIndex>,
+        max_gatherer_count: usize,
+    ) -> Plan {
+        let nearby_workers = self.select_nearby_workers(dependencies, steps, workers);
+        let planner = Planner {
+            graph: &dependencies.graph,
+            topology: &dependencies.topology,
+            state: &PlannedRun { placement: self, dependencies, kept_homes },
+            workers: nearby_workers.as_deref().unwrap_or(workers),
+            first_node: dependencies.local_node,
+            policy: self.policy,
+            fast_nodes: &self.fast_nodes,
+            max_gatherer_count,
+        };
+        planner.plan_steps(steps)
+    }
+
+    /// The other steps keep their homes, since only the root has balanced those across partitions.
+    fn replace_unready_homes(
+        &self,
+        dependencies: &Dependencies,
+        steps: &[StepIndex],
+        workers: &[WorkerCapacity],
+        mut plan: Plan,
+    ) -> Plan {
+        let is_kept = |index: &usize| contains_node(workers, plan.nodes[*index]);
+        let (kept_indexes, indexes): (Vec<_>, Vec<_>) = (0..steps.len()).partition(is_kept);
+        if indexes.is_empty() {
+            return plan;
+        }
+        let kept_homes =
+            kept_indexes.iter().map(|index| (steps[*index], plan.nodes[*index])).collect();
+        let steps = Vec::from_iter(indexes.iter().map(|index| steps[*index]));
+        let nodes = self.run_planner(dependencies, &steps, workers, &kept_homes, 0).nodes;
+        indexes.into_iter().zip(nodes).for_each(|(index, node)| plan.nodes[index] = node);
+        plan
     }
 
     /// Tells the workers that will produce the inputs of `steps` where those are going.
@@ -384,6 +424,7 @@ impl Placement {
 struct PlannedRun<'a> {
     placement: &'a Placement,
     dependencies: &'a Dependencies,
+    kept_homes: &'a Map<StepIndex, NodeIndex>,
 }
 
 impl PlanningState for PlannedRun<'_> {
@@ -393,7 +434,7 @@ impl PlanningState for PlannedRun<'_> {
     }
 
     fn find_producer(&self, step: StepIndex) -> Option<NodeIndex> {
-        self.placement.dispatcher.find_worker(step)
+        self.placement.dispatcher.find_worker(step).or_else(|| self.kept_homes.get(&step).copied())
     }
 
     #[inline]

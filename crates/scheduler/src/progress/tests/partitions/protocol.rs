@@ -370,6 +370,47 @@ fn owner_replans_in_its_range_while_enough_of_it_remains() {
     }
 }
 
+/// The first of two partitions of 800 steps on 20 workers. All steps share their module.
+fn start_first_partition() -> (Progress, Vec<PlannedStep>) {
+    let mut steps = vec![(0, vec![])];
+    steps.extend((0..800).map(|step| (step % 2, vec![Edge::Lazy(step)])));
+    let workload = Workload::new(&steps, &Vec::from_iter(1..=800));
+    let mut root = workload.plan_run();
+    root.placement.partition.root_plan.clear();
+    root.set_workers(create_workers(20));
+    root.update_plan();
+    let partition = root.split_run(&root.create_partition_map(2), &[0; 3]).remove(0);
+    let (plan, planning) = (partition.plan.clone(), (0, PlacementPolicy::Planned, 0));
+    (Progress::from_partition(partition, &[0; 3], workload.context, planning), plan)
+}
+
+#[test]
+fn only_the_steps_of_an_unready_home_leave_the_plan_of_the_root() {
+    let (mut run, plan) = start_first_partition();
+    run.set_workers(create_workers(20).split_off(1));
+    run.update_plan();
+    assert!(plan.iter().any(|planned| planned.home == 0));
+    for PlannedStep { step, home, .. } in plan {
+        assert_eq!(run.get_assignee(step) == home, home != 0, "step {step} with home {home}");
+    }
+}
+
+#[test]
+fn holders_of_a_shared_input_get_no_steps_of_another_range() {
+    let (mut run, plan) = start_first_partition();
+    for (index, hash) in (0..).zip(run.graph().objects().to_vec()) {
+        let handle = hashfold_model::Handle { hash, ..create_handle("", 2 << 20) };
+        run.set_object(index, Location { handle, holders: [17, 18, 19].into_iter().collect() });
+    }
+    run.set_workers(create_workers(20).split_off(1));
+    run.update_plan();
+    let range = run.placement.partition.home_range.clone();
+    assert!(
+        range.end < 17
+            && plan.iter().all(|planned| range.contains(&run.get_assignee(planned.step)))
+    );
+}
+
 #[test]
 fn long_chain_of_lost_values_is_reported_as_deep() {
     for (step_count, is_deep) in [(9, false), (10, true)] {
