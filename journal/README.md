@@ -41,6 +41,7 @@ Start with [the main design decisions](design.md). [Assumptions](assumptions.md)
 - [Nights under churn](endurance.md): 30 minutes of failures and slow nodes together.
 - [Small caches and faults](small-caches-and-faults.md): what each adds to a job, measured.
 - [A step's CPU time](step-cost.md), and the packets of the slowest machine.
+- [The traffic for records](record-traffic.md) beside weak machines.
 - [The overhead of a step](step-overhead.md), and of [a small job](small-jobs.md).
 - [Parsing graph files](graph-file-parsing.md) and [placing uploads](upload-placement.md).
 - [The serial start and end of a job](serial-start.md): the root's cost for each step, and the rounds of a one-step job.

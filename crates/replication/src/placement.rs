@@ -27,12 +27,14 @@ const MAX_AVOIDED_COUNT: usize = 32;
 
 /// Nodes with the times until which they are avoided, oldest first.
 #[derive(Default)]
-pub struct AvoidedNodes(SmallVec<[(NodeIndex, Instant); 4]>);
+pub struct AvoidedNodes<const MAX_COUNT: usize = MAX_AVOIDED_COUNT>(
+    SmallVec<[(NodeIndex, Instant); 4]>,
+);
 
-impl AvoidedNodes {
+impl<const MAX_COUNT: usize> AvoidedNodes<MAX_COUNT> {
     pub fn insert(&mut self, node: NodeIndex) {
         self.remove(node);
-        if self.0.len() == MAX_AVOIDED_COUNT {
+        if self.0.len() == MAX_COUNT {
             self.0.remove(0);
         }
         self.0.push((node, Instant::now() + AVOIDANCE_DURATION));
@@ -59,7 +61,8 @@ pub struct PlacementHistory {
     /// Reads avoid these, until they answer a read that is late.
     pub stalled_nodes: AvoidedNodes,
     /// Holders that did not acknowledge a recent write, whose reply therefore lacked their records.
-    pub bypassed_nodes: AvoidedNodes,
+    /// Billing relies on every entry, so none is evicted.
+    pub bypassed_nodes: AvoidedNodes<{ usize::MAX }>,
     pub write_latencies: WriteLatencies,
 }
 

@@ -4,6 +4,7 @@
 //! and replaces a node that fails, rejects an item or falls far behind with the next in the order.
 
 use crate::placement::{Router, SegmentCache, is_full_replica_set, is_voting};
+use crate::slow_nodes::StragglerTimer;
 use crate::state::State;
 use futures::{StreamExt, stream::FuturesUnordered};
 use hashfold_model::{ClusterView, Map, Member, NodeIndex, NodeList, Position, REPLICA_COUNT, Set};
@@ -30,6 +31,8 @@ const SLOWNESS_FACTOR: u32 = 4;
 /// How often a waiting write looks for a node that does not answer pings either.
 const OVERDUE_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 const MIN_HEDGED_NODE_COUNT: usize = 8;
+/// With fewer targets, the replies do not show the usual latency.
+const MIN_WIDE_WRITE_NODE_COUNT: usize = 16;
 /// Sets timeouts and hedge delays in proportion to the bytes that a message moves.
 const MIN_BYTES_PER_SECOND: u64 = 2 << 20;
 
@@ -88,6 +91,7 @@ pub struct QuorumWrite {
     unsent_indexes: BTreeMap<NodeIndex, Vec<u32>>,
     /// The nodes that were passed over, or did not acknowledge an item.
     bypassed_nodes: BTreeSet<NodeIndex>,
+    hedges_stragglers: bool,
 }
 
 impl QuorumWrite {
@@ -133,7 +137,12 @@ impl QuorumWrite {
         let items = items.collect();
         let (unsent_indexes, bypassed_nodes) =
             (unsent_indexes.into_iter().collect(), bypassed_nodes.take());
-        Self { router, items, unsent_indexes, bypassed_nodes }
+        Self { router, items, unsent_indexes, bypassed_nodes, hedges_stragglers: false }
+    }
+
+    /// For items of similar sizes: a wide write in a large cluster then replaces its last nodes early.
+    pub fn hedge_stragglers(&mut self) {
+        self.hedges_stragglers = self.unsent_indexes.len() >= MIN_WIDE_WRITE_NODE_COUNT;
     }
 
     /// Sends the item at `index` to `copy_count` nodes, or to all voters that are up if those are fewer.
@@ -170,6 +179,9 @@ impl QuorumWrite {
         let mut messages = BTreeMap::<usize, Message>::new();
         let mut replies = FuturesUnordered::new();
         let mut message_ids = 0..;
+        let mut straggler_timer = (self.hedges_stragglers && state.transport.has_relays())
+            .then(|| StragglerTimer::new(self.unsent_indexes.len()));
+        let mut has_rerouted = false;
         loop {
             for (message, id) in self.take_messages().into_iter().zip(&mut message_ids) {
                 let (node, indexes) = (message.node, message.indexes.clone());
@@ -199,6 +211,8 @@ impl QuorumWrite {
                 let delay = MIN_HEDGE_DELAY + compute_transfer_allowance(size_bytes) / 4;
                 time.max(hedged_at) + delay.max(time - started_at)
             });
+            let straggler_time =
+                straggler_timer.as_mut().and_then(|timer| timer.update_deadline(messages.len()));
             let next_reply = coalesce_sends(replies.next());
             let reply = match hedge_time {
                 Some(time) => {
@@ -215,6 +229,17 @@ impl QuorumWrite {
                     hedge_time.and_then(|time| Instant::now().checked_duration_since(time));
                 let awaited = messages.values().filter(|message| !message.is_hedged);
                 let mut slow_nodes: Set<_> = awaited.map(|message| message.node).collect();
+                let mut stragglers = Set::default();
+                if let Some(timer) = &mut straggler_timer
+                    && straggler_time.is_some_and(|time| time <= Instant::now())
+                {
+                    timer.restart_deadline();
+                    stragglers.clone_from(&slow_nodes);
+                    if !std::mem::replace(&mut has_rerouted, true) {
+                        let rerouted_nodes = state.transport.avoid_late_relays(&stragglers);
+                        stragglers.retain(|node| !rerouted_nodes.contains(node));
+                    }
+                }
                 slow_nodes.retain(|node| is_slow_node(state, *node, started_at, overdue_duration));
                 if overdue_duration.is_some() && !slow_nodes.is_empty() {
                     hedged_at = Instant::now();
@@ -222,6 +247,9 @@ impl QuorumWrite {
                 // Hedging against many nodes would multiply the load of a writer that is itself slow.
                 if slow_nodes.len() > MIN_HEDGED_NODE_COUNT.max(windows.len() / 8) {
                     slow_nodes.clear();
+                }
+                if stragglers.len() <= windows.len() / 8 {
+                    slow_nodes.extend(stragglers);
                 }
                 let mut new_outliers = state.list_slow_nodes();
                 new_outliers.retain(|node| !earlier_outliers.contains(node));

@@ -17,7 +17,44 @@ const SMOOTHING_DIVISOR: u32 = 16;
 const LATENCY_LIFETIME: Duration = Duration::from_secs(5);
 /// An avoided node is used again once it syncs a probe within this time, or the usual latency.
 const MAX_PROBE_LATENCY: Duration = Duration::from_millis(250);
-const PROBE_INTERVAL: Duration = Duration::from_millis(250);
+const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(250);
+/// The number of writers that probe a slow node grows with the cluster.
+const PROBE_INTERVAL_PER_NODE: Duration = Duration::from_millis(4);
+/// At most one request in this many can be a straggler.
+const REQUESTS_PER_STRAGGLER: usize = 4;
+/// A straggler has taken this many times as long as the other requests, and at least the minimum.
+const STRAGGLER_FACTOR: u32 = 4;
+const MIN_STRAGGLER_DELAY: Duration = Duration::from_millis(300);
+
+/// Decides when the last requests of a fan-out are late, from the latency of all the others. A fan-out
+/// to hundreds of nodes nearly always includes a saturated one.
+pub struct StragglerTimer {
+    started_at: Instant,
+    max_straggler_count: usize,
+    /// The deadline and its delay, once only the stragglers remain.
+    deadline: Option<(Instant, Duration)>,
+}
+
+impl StragglerTimer {
+    pub fn new(request_count: usize) -> Self {
+        let max_straggler_count = request_count / REQUESTS_PER_STRAGGLER;
+        Self { started_at: Instant::now(), max_straggler_count, deadline: None }
+    }
+
+    /// Call it after each reply. `None` while too many requests are pending.
+    pub fn update_deadline(&mut self, pending_count: usize) -> Option<Instant> {
+        if self.deadline.is_none() && pending_count <= self.max_straggler_count {
+            let delay = MIN_STRAGGLER_DELAY.max(STRAGGLER_FACTOR * self.started_at.elapsed());
+            self.deadline = Some((self.started_at + delay, delay));
+        }
+        self.deadline.map(|(deadline, _)| deadline)
+    }
+
+    /// Gives the requests that replace the stragglers the same delay.
+    pub fn restart_deadline(&mut self) {
+        self.deadline = self.deadline.map(|(_, delay)| (Instant::now() + delay, delay));
+    }
+}
 
 /// Connects replication with the cluster's list of outliers.
 pub trait SpeedMonitor: std::fmt::Debug + Send + Sync {
@@ -111,7 +148,8 @@ impl State {
                     return history.avoided_nodes.remove(node);
                 }
             }
-            sleep(PROBE_INTERVAL).await;
+            let node_count = self.view.borrow().members().len() as u32;
+            sleep(MIN_PROBE_INTERVAL.max(PROBE_INTERVAL_PER_NODE * node_count)).await;
         }
     }
 }

@@ -13,6 +13,7 @@ const MAX_RELAYED_BYTES: usize = 32 << 10;
 const MAX_RELAYED_BYTES_IN_LARGE_CLUSTER: usize = 256 << 10;
 /// How long a target is contacted directly after a relay failed to reach it.
 const BYPASS_DURATION: Duration = Duration::from_secs(30);
+const LATE_RELAY_AVOIDANCE_DURATION: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(crate) struct Grid {
@@ -23,6 +24,8 @@ pub(crate) struct Grid {
     pub slow_nodes: Set<NodeIndex>,
     max_index: NodeIndex,
     bypass_deadlines: Map<NodeIndex, Instant>,
+    /// The relays that have delayed this node's calls, with the times until which they are avoided.
+    late_relays: Map<NodeIndex, Instant>,
 }
 
 impl Grid {
@@ -59,6 +62,15 @@ impl Grid {
 
     pub fn bypass_relays(&mut self, target: NodeIndex) {
         self.bypass_deadlines.insert(target, Instant::now() + BYPASS_DURATION);
+    }
+
+    pub fn avoid_late_relay(&mut self, relay: NodeIndex) {
+        self.late_relays.insert(relay, Instant::now() + LATE_RELAY_AVOIDANCE_DURATION);
+    }
+
+    fn is_slow_relay(&self, relay: NodeIndex) -> bool {
+        self.slow_nodes.contains(&relay)
+            || self.late_relays.get(&relay).is_some_and(|end| Instant::now() < *end)
     }
 
     /// A node that has, or can cheaply open, connections to both `origin` and `target`.
@@ -102,6 +114,6 @@ impl Grid {
             return None;
         }
         let is_usable = |relay: &NodeIndex| self.members.contains(relay) && is_reachable(*relay);
-        corners.into_iter().filter(is_usable).min_by_key(|relay| self.slow_nodes.contains(relay))
+        corners.into_iter().filter(is_usable).min_by_key(|relay| self.is_slow_relay(*relay))
     }
 }

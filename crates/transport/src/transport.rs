@@ -4,7 +4,7 @@ use crate::core::Core;
 use crate::handlers::encode_message;
 use crate::packet::ReplyStatus;
 use crate::{CallError, Lane, MethodCounts, Rpc, Tasks, TrafficCounts};
-use hashfold_model::{Map, NodeIndex, ScaleOptions, wire};
+use hashfold_model::{Map, NodeIndex, ScaleOptions, Set, wire};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use std::time::Duration;
@@ -196,6 +196,12 @@ impl Transport {
     /// calls and one-way messages do not use it. A pending call fails if its entry is removed.
     pub fn set_fallback_relays(&self, relays: Map<NodeIndex, NodeIndex>) {
         self.core.set_fallback_relays(relays);
+    }
+
+    /// Repeats the calls to `late_targets` through their other relay if several share a relay, and
+    /// avoids that one for a while. Returns the targets of those calls.
+    pub fn avoid_late_relays(&self, late_targets: &Set<NodeIndex>) -> Set<NodeIndex> {
+        self.core.avoid_late_relays(late_targets)
     }
 
     pub fn has_relays(&self) -> bool {

@@ -125,6 +125,7 @@ impl Billing {
         indexes.retain(|index| *index < claims.len());
         let mut unknown_indexes = self.repeat_stray_claims(tenant, claims, &mut written).await;
         if !indexes.is_empty() && !self.has_single_job(tenant).await {
+            let indexes = self.read_displaced_claims(&keys, &mut written, indexes).await;
             let mut payments = Payments::new(self, tenant);
             let is_paid = |record: &StepRecord| payments.is_paid(record);
             unknown_indexes
@@ -138,6 +139,25 @@ impl Billing {
             }
             tokio::time::sleep(RETRY_DELAY).await;
         }
+    }
+
+    /// Merges the claims of the `keys` at `indexes` into `written`. Returns the indexes that need a search.
+    async fn read_displaced_claims(
+        &self,
+        keys: &[Hash],
+        written: &mut WrittenRecords,
+        indexes: Vec<usize>,
+    ) -> Vec<usize> {
+        let keys: Vec<Hash> = indexes.iter().map(|index| keys[*index]).collect();
+        let (late_nodes, get_list) =
+            (&written.bypassed_holders, || self.control.get_bypassed_holders());
+        let results = self.replication.read_claim_records(&keys, late_nodes, get_list).await;
+        let open_indexes =
+            indexes.into_iter().zip(results).filter_map(|(index, (found, status))| {
+                written.records[index].merge(&found.unwrap_or_default());
+                status.is_err().then_some(index)
+            });
+        open_indexes.collect()
     }
 
     /// A concurrent job could miss a stray claim, and pay too. Returns the indexes that stay stray.

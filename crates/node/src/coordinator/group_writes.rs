@@ -11,19 +11,23 @@
 use super::Coordinator;
 use crate::rpc::{CALL_TIMEOUT, WriteForCluster, WriteForGroup, WrittenBatch};
 use crate::services::WritePacer;
-use hashfold_model::{Claim, Hash, NodeIndex, REPLICA_COUNT, StepRecord};
+use futures::{StreamExt, stream::FuturesUnordered};
+use hashfold_model::{Claim, Hash, NodeIndex, NodeList, REPLICA_COUNT, StepRecord};
 use hashfold_replication::WrittenRecords;
 use smallvec::SmallVec;
 use std::{ops::Range, sync::Arc, time::Duration};
 use tokio::sync::{mpsc, oneshot};
 
 const TURN_MS: u64 = 1000;
+/// In a cluster with a grid, a batch also goes to the writer of each later turn that it outlasts, up to
+/// this many writers. It shares their messages, whereas a direct write would add its own.
+const MAX_WRITER_COUNT: usize = 3;
 /// A prime above any node count. Consecutive writers of the cluster then differ in row and column.
 const TURN_STRIDE: usize = 104_729;
 /// What the cluster's writer gets if every group sends it a batch at once.
 const MAX_CLUSTER_WRITE_RECORD_COUNT: usize = 16_384;
 /// Long enough to replace a silent replica. The call is relayed, so no ping shows a paused writer.
-const CLUSTER_WRITER_TIMEOUT: Duration = Duration::from_secs(2);
+const CLUSTER_WRITER_TIMEOUT: Duration = Duration::from_secs(3);
 /// A batch with more records than this for each node already fills its messages.
 const MAX_RECORDS_PER_NODE: usize = 8;
 /// A writer waits for further batches about as long as a write takes it.
@@ -48,8 +52,11 @@ impl Coordinator {
         create_records: impl Fn() -> Records,
     ) -> (WrittenRecords, Vec<usize>) {
         let records = Arc::new(create_records());
-        if let Some(writer) = self.select_writer(records.len())
-            && let Some(batch) = self.call_writer(writer, WriteForGroup(records.clone())).await
+        let width = self.transport.get_grid_width().unwrap_or(NodeIndex::MAX);
+        let is_in_group = |node| node / width == self.index / width;
+        let call = |writer| self.call_group_writer(writer, WriteForGroup(records.clone()));
+        if self.needs_writer(records.len())
+            && let Some(batch) = self.call_writers(is_in_group, call).await
         {
             let WrittenBatch {
                 changed_records,
@@ -72,9 +79,37 @@ impl Coordinator {
         (written, self.billing.list_displaced_claims(keys.iter()))
     }
 
+    /// Calls the current writer among the nodes that satisfy `is_candidate`, and further ones while
+    /// it is late. `None` once all those calls have failed.
+    async fn call_writers<F: Future<Output = Option<WrittenBatch>>>(
+        &self,
+        is_candidate: impl Fn(NodeIndex) -> bool,
+        call: impl Fn(NodeIndex) -> F,
+    ) -> Option<WrittenBatch> {
+        let max_writer_count = if self.transport.has_relays() { MAX_WRITER_COUNT } else { 1 };
+        let (mut writers, mut calls) = (NodeList::new(), FuturesUnordered::new());
+        loop {
+            if writers.len() < max_writer_count
+                && let Some(writer) = self.select_member(&is_candidate, &writers)
+            {
+                writers.push(writer);
+                calls.push(call(writer));
+            }
+            let mut batches = calls.by_ref().filter_map(std::future::ready);
+            let turn_duration = Duration::from_millis(TURN_MS);
+            if let Ok(batch) = tokio::time::timeout(turn_duration, batches.next()).await {
+                return batch;
+            }
+        }
+    }
+
     /// Waits for a slow writer unless it becomes an outlier. A direct write contacts most nodes, so it would multiply
     /// the load that delays the writer.
-    async fn call_writer(&self, writer: NodeIndex, request: WriteForGroup) -> Option<WrittenBatch> {
+    async fn call_group_writer(
+        &self,
+        writer: NodeIndex,
+        request: WriteForGroup,
+    ) -> Option<WrittenBatch> {
         let is_outlier = || self.control.get_slow_nodes().contains(writer);
         let was_outlier = is_outlier();
         let mut call = std::pin::pin!(self.transport.call(writer, request, CALL_TIMEOUT));
@@ -89,22 +124,20 @@ impl Coordinator {
         }
     }
 
-    /// `None` if the further hop would cost more than the messages that it saves.
-    fn select_writer(&self, record_count: usize) -> Option<NodeIndex> {
-        let view = self.get_view();
-        let node_count = view.members().len();
-        if node_count.min(REPLICA_COUNT * record_count)
-            <= self.options.scale().max_record_peer_count
-            || record_count > MAX_RECORDS_PER_NODE * node_count
-        {
-            return None;
-        }
-        let width = self.transport.get_grid_width().unwrap_or(NodeIndex::MAX);
-        self.select_member(|node| node / width == self.index / width)
+    /// False if the further hop would cost more than the messages that it saves.
+    fn needs_writer(&self, record_count: usize) -> bool {
+        let node_count = self.view.borrow().members().len();
+        node_count.min(REPLICA_COUNT * record_count) > self.options.scale().max_record_peer_count
+            && record_count <= MAX_RECORDS_PER_NODE * node_count
     }
 
-    /// The member whose turn it is among those that satisfy `is_candidate`, passing over slow nodes.
-    fn select_member(&self, is_candidate: impl Fn(NodeIndex) -> bool) -> Option<NodeIndex> {
+    /// The member whose turn it is among those that satisfy `is_candidate`, passing over slow nodes
+    /// and `excluded_nodes`.
+    fn select_member(
+        &self,
+        is_candidate: impl Fn(NodeIndex) -> bool,
+        excluded_nodes: &[NodeIndex],
+    ) -> Option<NodeIndex> {
         let (view, slow_nodes) = (self.get_view(), self.control.get_slow_nodes());
         let nodes = view.members().iter().map(|member| member.index);
         let nodes: Vec<NodeIndex> = nodes.filter(|node| is_candidate(*node)).collect();
@@ -112,6 +145,7 @@ impl Coordinator {
         let first = turn.wrapping_mul(TURN_STRIDE) % nodes.len().max(1);
         let candidates = nodes[first..].iter().chain(&nodes[..first]).copied();
         let mut usable = candidates
+            .filter(|node| !excluded_nodes.contains(node))
             .filter(|node| self.is_reachable(&view, *node) && !self.transport.is_overdue(*node));
         usable.clone().find(|node| !slow_nodes.contains(*node)).or_else(|| usable.next())
     }
@@ -189,8 +223,13 @@ impl Coordinator {
             return None;
         }
         tracing::trace!(target: "mechanism", "cluster write");
-        let (writer, request) = (self.select_member(|_| true)?, WriteForCluster(records.clone()));
-        self.transport.call(writer, request, CLUSTER_WRITER_TIMEOUT).await.ok()?
+        let call = |writer| async move {
+            self.transport
+                .call(writer, WriteForCluster(records.clone()), CLUSTER_WRITER_TIMEOUT)
+                .await
+                .ok()?
+        };
+        self.call_writers(|_| true, call).await
     }
 
     async fn write_to_replicas(&self, records: Records) -> Option<WrittenBatch> {

@@ -72,6 +72,20 @@ async fn records_are_written_although_most_neighbors_are_paused() {
     assert_recorded(coordinator, &graph.compute_hashes()).await;
 }
 
+/// The duration is virtual. The blocked writers answer pings, so only a timeout would end their calls.
+#[tokio::test(start_paused = true)]
+async fn batch_that_outlasts_a_turn_also_goes_to_the_next_writer() {
+    let mut cluster = Cluster::start(CLUSTER_SIZE).await;
+    let lines = create_lines(&mut cluster).await;
+    for node in (1..=CLUSTER_SIZE).step_by(4) {
+        cluster.network.block_method(node, WRITE_FOR_GROUP);
+        cluster.network.block_method(node, WRITE_FOR_CLUSTER);
+    }
+    let start_time = tokio::time::Instant::now();
+    cluster.run_checked(&lines).await;
+    assert!(start_time.elapsed() < Duration::from_secs(10), "{:?}", start_time.elapsed());
+}
+
 /// Chains of `length` steps whose long names make the description large. Each value is passed twice,
 /// so that it stays cached.
 fn create_chains(length: usize) -> Vec<Value> {

@@ -6,10 +6,11 @@ use super::{ESTIMATED_RECORD_BYTES, EntryPacker, PackedEntries, Record, TableId}
 use crate::messages::{FoundRecords, ReadRecords, WriteRecords};
 use crate::placement::{Router, SegmentCache, may_query_down_nodes};
 use crate::quorum::{Acknowledgements, QuorumWrite};
+use crate::slow_nodes::StragglerTimer;
 use crate::state::State;
 use crate::{Unavailable, WriteBarrier};
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
-use hashfold_model::{ClusterView, Hash, Map, NodeIndex};
+use hashfold_model::{ClusterView, Hash, Map, NodeIndex, Position};
 use hashfold_transport::coalesce_sends;
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
@@ -17,7 +18,7 @@ use tokio::time::{Instant, timeout};
 
 pub const MAX_KEYS_PER_READ: usize = 8192;
 /// A search or a write is repeated while the members change.
-const MAX_VIEW_COUNT: usize = 4;
+pub(super) const MAX_VIEW_COUNT: usize = 4;
 /// How long a write waits for the control log to mark up a node that has acknowledged it.
 const LIVENESS_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -26,6 +27,16 @@ pub type SearchResult<R> = (Option<R>, Result<(), Unavailable>);
 
 /// For each node, the indexes of the keys to read from it.
 pub type Assignments = Map<NodeIndex, Vec<u32>>;
+
+/// How long a query waits for its replicas.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum QueryWait {
+    AllReplies,
+    /// Until no reply has arrived for [`READ_STALL_TIMEOUT`].
+    UntilStall,
+    /// Likewise, and not for stragglers.
+    PromptReplies,
+}
 
 /// A decoded [`FoundRecords`].
 pub struct ReplicaReply<R> {
@@ -68,6 +79,23 @@ fn decode_reply<R: Record>(reply: &PackedEntries, indexes: &[u32]) -> Option<Vec
         records.push((indexes[offset] as usize, R::decode(value)?));
     }
     Some(records)
+}
+
+/// The two rounds of a search for the `keys` at `indexes`. A handoff copies to the holders before it
+/// drops, so reading them last cannot miss it.
+pub(super) fn assign_candidates(
+    searches: &mut SegmentCache<Search, impl FnMut(Position) -> Search>,
+    keys: &[Hash],
+    indexes: &[u32],
+) -> [Assignments; 2] {
+    let mut rounds: [Assignments; 2] = Default::default();
+    for index in indexes {
+        let search = searches.get(keys[*index as usize].get_prefix());
+        for (round, nodes) in rounds.iter_mut().zip([&search.other_nodes, &search.holders]) {
+            nodes.iter().for_each(|node| round.entry(*node).or_default().push(*index));
+        }
+    }
+    rounds
 }
 
 fn merge_into<R: Record>(slot: &mut Option<R>, record: R) {
@@ -167,6 +195,7 @@ impl State {
             for (index, record) in records.iter().enumerate() {
                 write.request_copies(index, record.get_copy_count());
             }
+            write.hedge_stragglers();
             (write, Arc::new(encoded), records)
         };
         let (write, encoded, records) = self.run_work(size_bytes, prepare_write).await;
@@ -270,19 +299,10 @@ impl State {
             SegmentCache::new(router.view(), |position| Search::new(router, position));
         let mut records: Vec<Option<R>> = vec![None; keys.len()];
         let mut inconclusive = InconclusiveNodes::default();
-        // A handoff copies to the holders before it drops, so reading them last cannot miss it.
-        for asks_holders in [false, true] {
-            let mut assignments = Assignments::default();
-            for (index, key) in (0..).zip(keys) {
-                let search = searches.get(key.get_prefix());
-                for node in if asks_holders { &search.holders } else { &search.other_nodes } {
-                    assignments.entry(*node).or_default().push(index);
-                }
-            }
-            let (failures, incomplete_nodes) =
-                self.query_replicas(keys, assignments, Duration::MAX, &mut records).await;
-            inconclusive.failed_nodes.extend(failures.into_keys());
-            inconclusive.incomplete_nodes.extend(incomplete_nodes);
+        let indexes = Vec::from_iter(0..keys.len() as u32);
+        for assignments in assign_candidates(&mut searches, keys, &indexes) {
+            let wait = QueryWait::AllReplies;
+            self.query_replicas(keys, assignments, wait, &mut records, &mut inconclusive).await;
         }
         let is_conclusive = |search: &Search, record: &Option<R>| {
             record.as_ref().is_some_and(&is_sufficient)
@@ -299,7 +319,8 @@ impl State {
             }
         }
         if !assignments.is_empty() && may_query_down_nodes(router.view()) {
-            self.query_replicas(keys, assignments, READ_STALL_TIMEOUT, &mut records).await;
+            let (wait, ignored) = (QueryWait::UntilStall, &mut InconclusiveNodes::default());
+            self.query_replicas(keys, assignments, wait, &mut records, ignored).await;
         }
         let results = keys.iter().zip(records).map(|(key, record)| {
             let is_conclusive = is_conclusive(searches.get(key.get_prefix()), &record);
@@ -308,38 +329,40 @@ impl State {
         results.collect()
     }
 
-    /// Merges the replies into `records`. Returns the assignments that failed or stalled, and the
-    /// nodes that have lost records recently.
-    async fn query_replicas<R: Record>(
+    /// Merges the replies into `records`. Adds to `inconclusive` the nodes that failed or were not
+    /// awaited, and those that have lost records recently.
+    pub(super) async fn query_replicas<R: Record>(
         self: &Arc<Self>,
         keys: &[Hash],
         assignments: Assignments,
-        stall_timeout: Duration,
+        wait: QueryWait,
         records: &mut [Option<R>],
-    ) -> (Assignments, Vec<NodeIndex>) {
-        let (mut unanswered, mut incomplete_nodes) = (Vec::new(), Vec::new());
-        let mut replies = FuturesUnordered::new();
+        inconclusive: &mut InconclusiveNodes,
+    ) {
+        let (mut unanswered, mut replies) = (Vec::new(), FuturesUnordered::new());
         for (node, indexes) in &assignments {
             for indexes in indexes.chunks(MAX_KEYS_PER_READ) {
                 let id = unanswered.len();
-                unanswered.push(Some((*node, indexes)));
+                unanswered.push(Some(*node));
                 let query = self.query_replica::<R>(*node, keys, indexes.into());
                 replies.push(async move { (id, query.await) });
             }
         }
-        while let Ok(Some((id, reply))) =
-            timeout(stall_timeout, coalesce_sends(replies.next())).await
-        {
+        let mut straggler_timer = StragglerTimer::new(replies.len());
+        loop {
+            let reply_timeout = match (wait, straggler_timer.update_deadline(replies.len())) {
+                (QueryWait::AllReplies, _) => Duration::MAX,
+                (QueryWait::PromptReplies, Some(deadline)) => deadline - Instant::now(),
+                _ => READ_STALL_TIMEOUT,
+            };
+            let next_reply = timeout(reply_timeout, coalesce_sends(replies.next()));
+            let Ok(Some((id, reply))) = next_reply.await else { break };
             let Some(reply) = reply else { continue };
-            let assignment = unanswered[id].take().filter(|_| reply.is_incomplete);
-            incomplete_nodes.extend(assignment.map(|(node, _)| node));
+            let node = unanswered[id].take();
+            inconclusive.incomplete_nodes.extend(node.filter(|_| reply.is_incomplete));
             self.merge_replica_records(keys, reply.records, records);
         }
-        let mut failures = Assignments::default();
-        for (node, indexes) in unanswered.into_iter().flatten() {
-            failures.entry(node).or_default().extend(indexes);
-        }
-        (failures, incomplete_nodes)
+        inconclusive.failed_nodes.extend(unanswered.into_iter().flatten());
     }
 
     pub(super) fn merge_replica_records<R: Record>(

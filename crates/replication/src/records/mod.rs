@@ -1,6 +1,7 @@
 //! Replicated tables of grow-only records. Replicas merge by union, so there is no leader.
 
 mod backlog;
+mod claim_reads;
 mod client;
 mod fast_read;
 mod hedging;

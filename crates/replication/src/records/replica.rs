@@ -175,7 +175,7 @@ fn merge_records<R: Record>(state: &Arc<State>, request: &WriteRecords) -> Optio
                 )
         });
     if misplaced.count() > 0 {
-        state.repair.request_record_handoff();
+        state.schedule_record_handoff();
     }
     is_valid.then(|| reply.finish())
 }

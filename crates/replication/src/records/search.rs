@@ -29,6 +29,12 @@ pub struct InconclusiveNodes {
     pub incomplete_nodes: Set<NodeIndex>,
 }
 
+impl InconclusiveNodes {
+    pub fn contains_node(&self, node: NodeIndex) -> bool {
+        self.failed_nodes.contains(&node) || self.incomplete_nodes.contains(&node)
+    }
+}
+
 pub struct Search {
     pub holders: NodeList,
     /// The live nodes that may have the record as substitutes or previous holders.
@@ -121,7 +127,7 @@ impl Search {
     }
 
     /// The nodes that have been holders in every view since the last confirmed repair.
-    fn list_continuous_holders(&self, view: &ClusterView) -> NodeList {
+    pub fn list_continuous_holders(&self, view: &ClusterView) -> NodeList {
         let count = REPLICA_COUNT.saturating_sub(self.candidates.removed_nodes.len());
         let is_candidate = |member: &Member| self.candidates.nodes.contains(&member.index);
         let mut nodes = view.select_nodes(self.position, count, is_candidate);

@@ -51,6 +51,10 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 const TABLES: [TableId; 2] = [TableId::Steps, TableId::Objects];
 /// Requests that arrive within these intervals share one pass. A pass over the objects lists all.
 const RECORD_HANDOFF_INTERVAL: Duration = Duration::from_millis(250);
+/// See [`State::compute_handoff_delay`].
+const HANDOFF_DELAY_PER_NODE: Duration = Duration::from_millis(20);
+const MAX_HANDOFF_DELAY: Duration = Duration::from_secs(10);
+const MIN_DELAYED_HANDOFF_NODE_COUNT: u32 = 64;
 const OBJECT_HANDOFF_INTERVAL: Duration = Duration::from_secs(2);
 const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
@@ -58,6 +62,7 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
 #[derive(Default)]
 pub struct RepairState {
     record_handoff: Handoff,
+    delayed_handoff_request: Notify,
     pub announcement_request: Notify,
     object_handoff: Handoff,
     repair_request: Notify,
@@ -151,6 +156,7 @@ pub fn start_tasks(state: &Arc<State>) {
     state.tasks.spawn(missing::recheck_missing_objects(state.clone()));
     state.tasks.spawn(watch_view(state.clone()));
     state.tasks.spawn(run_repairs(state.clone()));
+    state.tasks.spawn(request_delayed_handoffs(state.clone()));
     state.tasks.spawn(run_handoffs(
         state.clone(),
         |repair| &repair.record_handoff,
@@ -172,6 +178,25 @@ impl State {
         let mut mark_counts = self.repair.mark_counts.lock();
         hashes.iter().for_each(|hash| *mark_counts.entry(*hash).or_default() += 1);
         DropMarks { repair: &self.repair, hashes }
+    }
+
+    /// How long a substitute collects records before it hands them off. A handoff calls the holders
+    /// once for each ring segment, so prompt ones would send a slow holder of a large cluster more
+    /// requests than the writes that passed over it (journal/record-traffic.md).
+    pub fn compute_handoff_delay(&self) -> Duration {
+        match self.view.borrow().members().len() as u32 {
+            ..MIN_DELAYED_HANDOFF_NODE_COUNT => Duration::ZERO,
+            node_count => MAX_HANDOFF_DELAY.min(HANDOFF_DELAY_PER_NODE * node_count),
+        }
+    }
+
+    /// Call it after this node has stored records as a substitute.
+    pub fn schedule_record_handoff(&self) {
+        if self.compute_handoff_delay().is_zero() {
+            return self.repair.request_record_handoff();
+        }
+        self.repair.delayed_handoff_request.notify_one();
+        self.repair.announcement_request.notify_one();
     }
 
     pub fn is_empty(&self) -> bool {
@@ -319,6 +344,14 @@ async fn watch_view(state: Arc<State>) {
         if receiver.wait_for(|next| next.version() != view.version()).await.is_err() {
             return;
         }
+    }
+}
+
+async fn request_delayed_handoffs(state: Arc<State>) {
+    loop {
+        state.repair.delayed_handoff_request.notified().await;
+        sleep(state.compute_handoff_delay()).await;
+        state.repair.request_record_handoff();
     }
 }
 

@@ -11,6 +11,7 @@ mod minority_loss;
 mod objects;
 mod overload;
 mod quotas;
+mod record_traffic;
 mod records;
 mod repair;
 mod stripes;

@@ -8,8 +8,8 @@ use super::{Core, State};
 use crate::packet::{Header, Message, Packet};
 use crate::{Lane, coalesce_sends};
 use bytes::Bytes;
-use hashfold_model::{NodeIndex, NodeList};
-use std::{sync::Arc, time::Duration};
+use hashfold_model::{NodeIndex, NodeList, Set};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep_until};
 
 /// This many packets for one target within a window are a burst, such as the replies to a node that
@@ -17,6 +17,8 @@ use tokio::time::{Instant, sleep_until};
 const BURST_PACKET_COUNT: u32 = 3;
 const BURST_WINDOW: Duration = Duration::from_millis(4);
 const MAX_COMBINED_BYTES: usize = 16 << 10;
+/// With fewer late targets, their relay is no likelier the cause than they are.
+const MIN_LATE_TARGET_COUNT: usize = 2;
 
 pub(super) struct Burst {
     window_end: Instant,
@@ -134,6 +136,25 @@ impl Core {
         for origin in origins.unwrap_or_default() {
             let _ = self.send_packet(origin, Lane::Small, Header::RouteFailed { target }.into());
         }
+    }
+
+    /// See [`crate::Transport::avoid_late_relays`].
+    pub fn avoid_late_relays(&self, late_targets: &Set<NodeIndex>) -> Set<NodeIndex> {
+        let mut targets_by_relay = BTreeMap::<NodeIndex, Set<NodeIndex>>::new();
+        let mut state = self.state.lock();
+        for call in state.calls.values().filter(|call| late_targets.contains(&call.to)) {
+            if let Some(request) = call.relayed.as_ref().filter(|request| !request.is_repeated) {
+                targets_by_relay.entry(request.relay).or_default().insert(call.to);
+            }
+        }
+        targets_by_relay.retain(|_, targets| targets.len() >= MIN_LATE_TARGET_COUNT);
+        targets_by_relay.keys().for_each(|relay| state.grid.avoid_late_relay(*relay));
+        drop(state);
+        self.repeat_relayed_calls(|to, request| {
+            let targets = targets_by_relay.get(&request.relay);
+            !request.is_repeated && targets.is_some_and(|targets| targets.contains(&to))
+        });
+        targets_by_relay.into_values().flatten().collect()
     }
 
     /// Repeats, on its next route, each relayed call whose target and request satisfy `predicate`.
