@@ -55,7 +55,7 @@ Start with [the main design decisions](design.md). [Assumptions](assumptions.md)
 - [The store's files](storage.md), [handing off replicas](replica-handoff.md), [repair under load](repair-under-load.md) and
   [confirming repairs](confirming-repairs.md).
 - [Continuous backup to a bucket](continuous-backup.md).
-- [Stripes for large uploads](stripes.md), [imports and the cost of an upload](imports.md), and [the targets for large inputs](large-inputs.md).
+- [Stripes for large uploads](stripes.md), [the nightly graph with nodes down](nodes-down.md), [imports and the cost of an upload](imports.md), and [the targets for large inputs](large-inputs.md).
 - [Packs](packs.md), [packing on demand](packs-on-demand.md), [large packs and partial restoration](large-packs.md), and [finishing a job after the loss of a minority](minority-loss.md).
 - [Frozen checkpoints, members' duties and scale options](frozen-formats.md).
 - [Knowing when a node may stop](maintenance.md).

@@ -116,6 +116,7 @@ shards, and sends them to their holders. So all nodes share the work for a repla
 | A disk is lost, or a read or the scrub finds a damaged shard | The shard is rebuilt at once. |
 | One holder is down | Its shard is rebuilt on another node after 15 minutes, or at once if the holder is being removed. |
 | Two or more holders are down | Their shards are rebuilt after 60 s. |
+| Three or more are down, but at most 1/16 of all nodes | Their shards are rebuilt after 10 s ([why](nodes-down.md)). |
 | Three or four are down, and there are too few other nodes | The blob also gets three replicas, until its stripe is full again. A check that finds them silent before they are marked down does that at once. |
 | A node joins, drains or returns | One shard of each affected blob moves. |
 | Drains or removals leave too few nodes or domains for a stripe | The affected blobs are converted to replicas before the node leaves. |

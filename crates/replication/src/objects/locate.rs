@@ -3,7 +3,7 @@
 use super::{Grant, GrantState, ObjectRecord};
 use crate::WriteBarrier;
 use crate::placement::{Router, SegmentCache};
-use crate::stripes::StripeLocation;
+use crate::stripes::{StripeLocation, select_prompt_home};
 use crate::{LocateError, Unavailable, state::State};
 use hashfold_model::{Hash, Kind, Location, NodeList, Set, TenantId};
 use std::sync::Arc;
@@ -18,10 +18,7 @@ pub fn create_location(
 ) -> Location {
     let view = router.view();
     if let Some(StripeLocation { stripe, holders }) = record.locate_stripe(hash) {
-        let homes = view.select_nodes(stripe.position, 1, |member| {
-            member.can_hold_replicas() && !slow_nodes.contains(&member.index)
-        });
-        let home = *homes.first().unwrap_or(&holders[0]);
+        let home = select_prompt_home(view, slow_nodes, &stripe).unwrap_or(holders[0]);
         return Location { handle: stripe.handle, holders: NodeList::from_slice(&[home]) };
     }
     let mut holders: NodeList =

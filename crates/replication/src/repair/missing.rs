@@ -254,6 +254,7 @@ pub async fn find_missing_objects(state: &Arc<State>, plan: &RepairPlan) -> bool
                 && count_required_failures(&view, *hash, record) == 0
             || record.list_holders().any(|node| plan.contains(node))
     };
+    let surveys_stripes = plan.has_data_loss || plan.contains(state.local_index);
     let (mut pacer, mut next_key) = (Pacer::for_plan(plan), Some(Hash::default()));
     let (mut reaches, mut is_repaired) = (Map::default(), true);
     let mut has_distant_replica = |record: &ObjectRecord| {
@@ -269,19 +270,29 @@ pub async fn find_missing_objects(state: &Arc<State>, plan: &RepairPlan) -> bool
         next_key = page.get(PAGE_RECORD_COUNT - 1).and_then(|(key, _)| key.get_successor());
         pacer.reserve_bytes(state, page.len() as u64 * CHECKING_COST_BYTES).await;
         let records = page.iter().filter_map(|(key, bytes)| Some((*key, Record::decode(bytes)?)));
-        let records = Vec::from_iter(records.filter(is_doubtful));
+        let mut records = Vec::from_iter(records.filter(is_doubtful));
         let mut replicas = Vec::new();
         for (hash, record) in &records {
             let is_striped = record.get_layout() == Layout::Stripes;
             if !is_striped && !has_distant_replica(record) || state.is_revoked(*hash, record) {
                 continue;
-            } else if is_striped {
+            } else if is_striped && surveys_stripes {
                 state.stripes.queue.lock().request_check(*hash);
+            } else if is_striped {
+                let nodes =
+                    NodeList::from_iter(record.list_holders().filter(|n| plan.contains(*n)));
+                state.stripes.queue.lock().request_holder_check(*hash, &nodes);
             } else if !record.is_unconfirmed() {
                 let (handle, position) = (record.get_handle(*hash), record.placement.position);
                 replicas.push(Replica { handle, position });
             }
         }
+        // The queued check reports any other stripe that proves unreadable.
+        records.retain(|(hash, record)| {
+            surveys_stripes
+                || record.get_layout() == Layout::Replicas
+                || count_required_failures(&view, *hash, record) < REPLICA_COUNT
+        });
         state.check_records(records).await;
         replicas
             .retain(|copy| !state.repair.missing_objects.lock().contains_key(&copy.handle.hash));

@@ -8,7 +8,8 @@ mod backups;
 mod coding;
 mod completion;
 mod drops;
-mod messages;
+mod holder_checks;
+pub(crate) mod messages;
 mod queue;
 mod reader;
 mod reconciliation;
@@ -24,8 +25,8 @@ pub use survey::StripeSurvey;
 
 use crate::objects::{Grant, ObjectRecord};
 use crate::state::State;
+use hashfold_model::{ClusterView, StoragePolicy, Stripe, StripeCode};
 use hashfold_model::{Handle, Hash, Kind, Layout, Member, NodeIndex, NodeList, Set, ShardId};
-use hashfold_model::{StoragePolicy, Stripe, StripeCode};
 use parking_lot::Mutex;
 use std::sync::atomic::AtomicU64;
 use std::{collections::BTreeMap, sync::Arc};
@@ -72,6 +73,17 @@ impl Default for StripeState {
             reading_permits: Semaphore::new(MAX_READ_ROW_COUNT),
         }
     }
+}
+
+/// The home of `stripe` or, if that is among `slow_nodes`, the next node in its order.
+pub fn select_prompt_home(
+    view: &ClusterView,
+    slow_nodes: &NodeList,
+    stripe: &Stripe,
+) -> Option<NodeIndex> {
+    let is_prompt =
+        |member: &Member| member.can_hold_replicas() && !slow_nodes.contains(&member.index);
+    view.select_nodes(stripe.position, 1, is_prompt).first().copied()
 }
 
 pub fn start_tasks(state: &Arc<State>) {

@@ -37,6 +37,17 @@ struct Entry {
     is_requested: bool,
     /// The holders whose shards are not replaced.
     absent_nodes: NodeList,
+    /// The holders that the next check concerns. `None` if it has to survey all nodes.
+    doubtful_nodes: Option<NodeList>,
+}
+
+impl Entry {
+    fn add_doubtful_nodes(&mut self, nodes: &[NodeIndex]) {
+        if let Some(doubtful_nodes) = &mut self.doubtful_nodes {
+            doubtful_nodes.retain(|node| !nodes.contains(node));
+            doubtful_nodes.extend_from_slice(nodes);
+        }
+    }
 }
 
 #[derive(Default)]
@@ -51,20 +62,36 @@ pub struct StripeQueue {
 impl StripeQueue {
     /// A blob that is queued already keeps its status and its due time.
     pub fn insert_blob(&mut self, hash: Hash, status: StripeStatus) {
+        self.insert_entry(hash, status).doubtful_nodes = None;
+    }
+
+    fn insert_entry(&mut self, hash: Hash, status: StripeStatus) -> &mut Entry {
         let entry = self.entries.entry(hash).or_insert_with(|| Entry {
             status,
             due_time: Instant::now(),
             retry_delay: MIN_RETRY_DELAY,
             is_requested: true,
             absent_nodes: NodeList::new(),
+            doubtful_nodes: Some(NodeList::new()),
         });
         entry.is_requested = true;
         self.schedules[entry.status as usize].insert((entry.due_time, hash));
+        entry
     }
 
-    /// Queues the blob for a check at once, because one of its holders has changed.
+    /// Queues the blob for a survey at once.
     pub fn request_check(&mut self, hash: Hash) {
         self.insert_blob(hash, StripeStatus::Unchecked);
+        self.expedite_check(hash);
+    }
+
+    /// Queues the blob for a check at once, because its holders among `nodes` have changed.
+    pub fn request_holder_check(&mut self, hash: Hash, nodes: &[NodeIndex]) {
+        self.insert_entry(hash, StripeStatus::Unchecked).add_doubtful_nodes(nodes);
+        self.expedite_check(hash);
+    }
+
+    fn expedite_check(&mut self, hash: Hash) {
         self.update_entry(hash, |entry| {
             entry.status = entry.status.min(StripeStatus::Unchecked);
             entry.due_time = entry.due_time.min(Instant::now());
@@ -79,17 +106,29 @@ impl StripeQueue {
         self.schedules[entry.status as usize].insert((entry.due_time, hash));
     }
 
-    /// The `limit` most urgent blobs that are due. They stay queued until [`Self::finish_check`].
-    pub(super) fn begin_checks(&mut self, limit: usize) -> Vec<Hash> {
+    /// The `limit` most urgent blobs that are due, each with its doubtful holders unless it needs a
+    /// survey. They stay queued until [`Self::finish_check`] or [`Self::await_holders`].
+    pub(super) fn begin_checks(&mut self, limit: usize) -> Vec<(Hash, Option<NodeList>)> {
         let now = Instant::now();
         let schedules = self.schedules.iter();
         let due =
             schedules.flat_map(|schedule| schedule.iter().take_while(|(time, _)| *time <= now));
         let hashes = Vec::from_iter(due.map(|(_, hash)| *hash).take(limit));
-        for hash in &hashes {
-            self.update_entry(*hash, |entry| entry.is_requested = false);
-        }
-        hashes
+        let begin_check = |hash| {
+            let entry = self.entries.get_mut(&hash)?;
+            entry.is_requested = false;
+            Some((hash, entry.doubtful_nodes.replace(NodeList::new())))
+        };
+        hashes.into_iter().filter_map(begin_check).collect()
+    }
+
+    /// Ends a check that has found nothing to do before `deadline`, unless one of `absent_nodes` returns.
+    pub(super) fn await_holders(&mut self, hash: Hash, absent_nodes: NodeList, deadline: Instant) {
+        self.schedule_retry(hash, StripeStatus::Degraded, absent_nodes.clone());
+        self.update_entry(hash, |entry| {
+            entry.add_doubtful_nodes(&absent_nodes);
+            entry.due_time = entry.due_time.min(deadline);
+        });
     }
 
     /// A `status` of `None` means that this node has nothing left to do for the blob.
@@ -100,12 +139,17 @@ impl StripeQueue {
         absent_nodes: NodeList,
     ) {
         let is_requested = self.entries.get(&hash).is_some_and(|entry| entry.is_requested);
-        let Some(status) = status.or(is_requested.then_some(StripeStatus::Unchecked)) else {
-            if let Some(entry) = self.entries.remove(&hash) {
-                self.schedules[entry.status as usize].remove(&(entry.due_time, hash));
-            }
-            return;
-        };
+        if let Some(status) = status {
+            self.schedule_retry(hash, status, absent_nodes);
+            self.update_entry(hash, |entry| entry.doubtful_nodes = None);
+        } else if is_requested {
+            self.schedule_retry(hash, StripeStatus::Unchecked, absent_nodes);
+        } else if let Some(entry) = self.entries.remove(&hash) {
+            self.schedules[entry.status as usize].remove(&(entry.due_time, hash));
+        }
+    }
+
+    fn schedule_retry(&mut self, hash: Hash, status: StripeStatus, absent_nodes: NodeList) {
         let max_delay = MAX_RETRY_DELAY.max(RETRY_DELAY_PER_BLOB * self.entries.len() as u32);
         self.update_entry(hash, |entry| {
             (entry.status, entry.absent_nodes) = (status, absent_nodes);

@@ -1,7 +1,7 @@
 //! Reads a blob from its shards. A read decodes only if a data shard is absent or slow.
 
 use super::messages::{JoinBroadcast, ReadCell, ReadShardHashes};
-use super::{StripeLocation, StripeSurvey, coding, server};
+use super::{StripeLocation, StripeSurvey, coding, select_prompt_home, server};
 use crate::TransferMeter;
 use crate::messages::TreePosition;
 use crate::state::{State, log_storage_error};
@@ -270,7 +270,8 @@ impl State {
     /// The earlier readers that can forward the blob, nearest first. Thousands of readers would
     /// otherwise share the links of the data shards.
     pub async fn join_broadcast(&self, stripe: &Stripe) -> TreePosition {
-        let Some(home) = self.get_view().select_home(stripe.position) else {
+        let (view, slow_nodes) = (self.get_view(), self.list_slow_nodes());
+        let Some(home) = select_prompt_home(&view, &slow_nodes, stripe) else {
             return TreePosition::default();
         };
         let call = self.call(home, JoinBroadcast { handle: stripe.handle }, 0);

@@ -4,8 +4,8 @@
 //! surplus parts to drop those. It checks again until it sees the result, so no request has to arrive.
 
 use super::StripeStatus::{self, Deferred, Degraded, Misplaced, Unconverted};
-use super::StripeSurvey;
 use super::messages::RequestReconciliation;
+use super::{StripeLocation, StripeSurvey};
 use crate::WriteBarrier;
 use crate::objects::ObjectRecord;
 use crate::repair::Pacer;
@@ -22,13 +22,25 @@ const BATCH_BLOB_COUNT: usize = 128;
 const CONCURRENT_BLOB_COUNT: usize = 4;
 /// What checking one blob with its holders counts toward the rate limit.
 const CHECKING_COST_BYTES: u64 = 16 << 10;
+const HOLDER_CHECKING_COST_BYTES: u64 = 1 << 10;
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// A rebuilt shard costs many times its size in reads. So a stripe that still tolerates more failures
 /// than replicas do waits this many grace periods for a holder that is down.
 const EXTENDED_GRACE_FACTOR: u32 = 15;
+/// The grace period of a stripe for which [`is_exposed`] holds.
+const EXPOSED_GRACE_PERIOD: Duration = Duration::from_secs(10);
+/// With a larger share of the members down, too many stripes would be rebuilt during a restart.
+const MEMBERS_PER_DOWN_NODE: usize = 16;
 
 /// `None` if this node has nothing left to do for a blob.
 type Outcome = Option<StripeStatus>;
+
+/// Whether a stripe tolerates fewer failures than replicas do, and is one of few such stripes.
+pub(super) fn is_exposed(view: &ClusterView, tolerated_count: usize) -> bool {
+    let count_down_nodes = || view.members().iter().filter(|member| !member.is_up).count();
+    tolerated_count < REPLICA_COUNT - 1
+        && count_down_nodes() * MEMBERS_PER_DOWN_NODE <= view.members().len()
+}
 
 impl State {
     /// Has `nodes` check the blob soon. With `has_changed`, they skip their retry delay.
@@ -78,11 +90,15 @@ pub async fn run_reconciliations(state: Arc<State>) {
         reconciler.update_view();
         let is_active =
             reconciler.view.find_member(state.local_index).is_some_and(Member::can_vote);
-        let hashes =
+        let checks =
             state.stripes.queue.lock().begin_checks(BATCH_BLOB_COUNT * usize::from(is_active));
-        match hashes.is_empty() {
-            true => sleep(POLL_INTERVAL).await,
-            false => reconciler.reconcile_blobs(hashes).await,
+        if checks.is_empty() {
+            sleep(POLL_INTERVAL).await;
+            continue;
+        }
+        let hashes = reconciler.settle_holder_checks(checks).await;
+        if !hashes.is_empty() {
+            reconciler.reconcile_blobs(hashes).await;
         }
     }
 }
@@ -114,6 +130,35 @@ impl Reconciler {
         pacer.reserve_bytes(&self.state, size_bytes).await;
     }
 
+    /// Returns the blobs that need a survey.
+    async fn settle_holder_checks(&self, checks: Vec<(Hash, Option<NodeList>)>) -> Vec<Hash> {
+        let mut hashes = Vec::from_iter(checks.iter().map(|(hash, _)| *hash));
+        let checks = Vec::from_iter(checks.into_iter().filter_map(|(h, nodes)| Some((h, nodes?))));
+        if checks.is_empty() {
+            return hashes;
+        }
+        self.reserve_bytes(checks.len() as u64 * HOLDER_CHECKING_COST_BYTES, true).await;
+        let stripes = self.state.check_doubtful_holders(&self.view, &checks).await;
+        let mut queue = self.state.stripes.queue.lock();
+        for (StripeLocation { stripe, holders: mut down_nodes }, doubtful_nodes) in stripes {
+            down_nodes.retain(|node| !self.view.is_up(*node));
+            let hash = stripe.handle.hash;
+            let tolerated_count =
+                usize::from(stripe.code.parity_count).saturating_sub(down_nodes.len());
+            // The failure of any other holder causes its own check.
+            if !down_nodes.iter().any(|node| doubtful_nodes.contains(node)) {
+                queue.finish_check(hash, None, NodeList::new());
+            } else if let Some(deadline) = self.find_grace_end(&down_nodes, tolerated_count, false)
+            {
+                queue.await_holders(hash, down_nodes, deadline);
+            } else {
+                continue;
+            }
+            hashes.retain(|other| *other != hash);
+        }
+        hashes
+    }
+
     async fn reconcile_blobs(&mut self, hashes: Vec<Hash>) {
         self.reserve_bytes(hashes.len() as u64 * CHECKING_COST_BYTES, true).await;
         let results = self.state.search_records::<ObjectRecord>(&hashes, |_| false).await;
@@ -138,7 +183,16 @@ impl Reconciler {
         let checks = state.survey_stripes(surveys).await.into_iter().zip(records);
         let check_blob = |(survey, record): (StripeSurvey, ObjectRecord)| async move {
             let (hash, absent_nodes) = (survey.get_hash(), survey.list_absent_holders());
-            let outcome = match reconciler.select_layout(&survey, &record) {
+            let layout = reconciler.select_layout(&survey, &record);
+            let tolerated_count = survey.count_tolerated_failures();
+            let blocks_drain = reconciler.blocks_drain(&survey);
+            if (layout, record.get_layout()) == (Layout::Stripes, Layout::Stripes)
+                && let Some(deadline) =
+                    reconciler.find_grace_end(&absent_nodes, tolerated_count, blocks_drain)
+            {
+                return state.stripes.queue.lock().await_holders(hash, absent_nodes, deadline);
+            }
+            let outcome = match layout {
                 Layout::Stripes => reconciler.reconcile_stripe(survey, record).await,
                 Layout::Replicas => reconciler.reconcile_replicas(survey, record).await,
             };
@@ -194,18 +248,25 @@ impl Reconciler {
         builder == Some(self.state.local_index)
     }
 
-    /// Whether every absent holder is down, and may still be restarting.
-    fn awaits_holders(&self, survey: &StripeSurvey) -> bool {
-        let has_slack =
-            survey.count_tolerated_failures() >= REPLICA_COUNT && !self.blocks_drain(survey);
-        let factor = if has_slack { EXTENDED_GRACE_FACTOR } else { 1 };
-        let grace_period = self.state.options.repair_grace_period * factor;
-        let absent_nodes = survey.list_absent_holders();
-        !absent_nodes.is_empty()
-            && absent_nodes.iter().all(|node| {
-                self.view.find_member(*node).is_some_and(|member| member.role == MemberRole::Voter)
-                    && self.failure_times.get(node).is_some_and(|t| t.elapsed() < grace_period)
-            })
+    /// When the first of `absent_nodes` is replaced, if all are down and may still be restarting.
+    fn find_grace_end(
+        &self,
+        absent_nodes: &[NodeIndex],
+        tolerated_count: usize,
+        blocks_drain: bool,
+    ) -> Option<Instant> {
+        let mut grace_period = self.state.options.repair_grace_period;
+        if tolerated_count >= REPLICA_COUNT && !blocks_drain {
+            grace_period *= EXTENDED_GRACE_FACTOR;
+        } else if is_exposed(&self.view, tolerated_count) {
+            grace_period = grace_period.min(EXPOSED_GRACE_PERIOD);
+        }
+        let find_failure_time = |node: &NodeIndex| {
+            self.view.find_member(*node).filter(|member| member.role == MemberRole::Voter)?;
+            self.failure_times.get(node).copied()
+        };
+        let first_time = absent_nodes.iter().map(find_failure_time).min()??;
+        Some(first_time + grace_period).filter(|deadline| *deadline > Instant::now())
     }
 
     async fn reconcile_stripe(&self, survey: StripeSurvey, record: ObjectRecord) -> Outcome {
@@ -238,9 +299,6 @@ impl Reconciler {
                     && !state.is_shard_holder(&self.view, &stripe);
                 return surplus_status.or(is_substitute.then_some(Deferred));
             }
-        }
-        if self.awaits_holders(&survey) {
-            return Some(Degraded);
         }
         if !survey.is_readable() {
             return self.reconcile_unreadable_blob(&survey, record).await;

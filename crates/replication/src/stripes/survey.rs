@@ -10,7 +10,7 @@ use std::{collections::BTreeMap, time::Duration};
 use tokio::time::timeout;
 
 /// A node that takes longer counts as silent.
-const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+pub(super) const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// Each further round asks the substitutes for the nodes that were full or silent.
 const MAX_ROUND_COUNT: usize = 6;
 

@@ -3,15 +3,16 @@
 //! The failure of another holder is noticed by the holders of the blob's record (`repair/missing.rs`).
 
 use super::StripeStatus;
+use super::reconciliation::is_exposed;
 use crate::objects::ObjectRecord;
 use crate::repair::{Pacer, ReplicaScanner};
 use crate::state::State;
 use hashfold_model::{
-    ClusterView, Hash, Kind, Layout, Map, Member, NodeIndex, StoragePolicy, Stripe,
+    ClusterView, Hash, Kind, Layout, Map, Member, NodeIndex, NodeList, StoragePolicy, Stripe,
 };
 use hashfold_store::Shard;
 use std::sync::atomic::Ordering::SeqCst;
-use std::{mem::take, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, mem::take, sync::Arc, time::Duration};
 use tokio::time::{sleep, timeout};
 
 const PAGE_SHARD_COUNT: usize = 4096;
@@ -50,32 +51,59 @@ impl State {
         }
     }
 
-    /// Whether a shard of `stripe` belongs on this node, as far as `view` shows.
+    /// Whether a shard of `stripe` belongs on this node, as far as `view` shows. A restarted node
+    /// is marked down in its first views, which misplaces none of its shards.
     pub(super) fn is_shard_holder(&self, view: &ClusterView, stripe: &Stripe) -> bool {
-        match view.select_shard_holders(stripe.position, stripe.code, Member::can_hold_replicas) {
+        let can_hold_shard = |member: &Member| {
+            member.can_hold_replicas()
+                || member.index == self.local_index
+                    && !member.is_up
+                    && member.role.is_replica_holder()
+        };
+        match view.select_shard_holders(stripe.position, stripe.code, can_hold_shard) {
             Some(holders) => holders.contains(&self.local_index),
             None => view.find_member(self.local_index).is_some_and(|m| m.role.is_replica_holder()),
         }
     }
 
-    async fn queue_shards(
+    /// The holders of `stripe` that are among `restarted_nodes`. The first holder that is up, which
+    /// would rebuild an exposed stripe, also gets those that are down.
+    fn list_doubtful_holders(
         &self,
-        status: StripeStatus,
-        mut is_selected: impl FnMut(&Stripe) -> bool,
-    ) {
+        view: &ClusterView,
+        &Stripe { position, code, .. }: &Stripe,
+        restarted_nodes: &BTreeMap<NodeIndex, bool>,
+    ) -> NodeList {
+        let holders = view.select_shard_holders(position, code, Member::can_hold_replicas);
+        let mut nodes = holders.unwrap_or_default();
+        let is_first_holder = nodes.first() == Some(&self.local_index);
+        nodes.retain(|node| restarted_nodes.contains_key(node));
+        if is_first_holder {
+            let holders = view.select_shard_holders(position, code, |m| m.role.is_replica_holder());
+            let mut down_nodes = holders.unwrap_or_default();
+            down_nodes.retain(|node| !view.is_up(*node));
+            if is_exposed(view, usize::from(code.parity_count).saturating_sub(down_nodes.len())) {
+                nodes.extend(down_nodes);
+            }
+        }
+        nodes
+    }
+
+    async fn visit_shards(&self, mut visit: impl FnMut(&Stripe)) {
         let mut pacer = Pacer::new();
-        for mut page in self.iterate_shard_pages(Hash::default()) {
+        for page in self.iterate_shard_pages(Hash::default()) {
             pacer.reserve_bytes(self, page.len() as u64 * LISTING_COST_BYTES).await;
-            page.retain(|shard| is_selected(&shard.stripe));
-            let mut queue = self.stripes.queue.lock();
-            page.iter().for_each(|shard| queue.insert_blob(shard.stripe.handle.hash, status));
+            page.iter().for_each(|shard| visit(&shard.stripe));
         }
     }
 
     async fn queue_conversions(self: &Arc<Self>, policy: &StoragePolicy, can_stripe: bool) {
-        let is_selected =
-            |stripe: &Stripe| may_convert_to(policy, stripe.handle.size, Layout::Replicas);
-        self.queue_shards(StripeStatus::Unconverted, is_selected).await;
+        let queue_conversion = |Stripe { handle, .. }: &Stripe| {
+            if may_convert_to(policy, handle.size, Layout::Replicas) {
+                self.stripes.queue.lock().insert_blob(handle.hash, StripeStatus::Unconverted);
+            }
+        };
+        self.visit_shards(queue_conversion).await;
         let (mut pacer, mut scanner) = (Pacer::new(), ReplicaScanner::new());
         while can_stripe && let Some(page) = scanner.read_page(self).await {
             pacer.reserve_bytes(self, page.len() as u64 * LISTING_COST_BYTES).await;
@@ -105,16 +133,20 @@ pub async fn watch_placement(state: Arc<State>) {
             || state.stripes.scanned_view_version.load(SeqCst) != view.version()
         {
             let mut segments = Map::default();
-            let is_doubtful = |stripe @ &Stripe { position, code, .. }: &Stripe| {
-                *segments.entry((view.find_segment(position), code)).or_insert_with(|| {
-                    let holders =
-                        view.select_shard_holders(position, code, Member::can_hold_replicas);
-                    is_full_check
-                        || holders.iter().flatten().any(|node| due_nodes.contains_key(node))
-                        || !state.is_shard_holder(&view, stripe)
-                })
+            let queue_check = |stripe @ &Stripe { handle, position, code }: &Stripe| {
+                let segment = segments.entry((view.find_segment(position), code));
+                let doubtful_nodes = segment.or_insert_with(|| {
+                    (!is_full_check && state.is_shard_holder(&view, stripe))
+                        .then(|| state.list_doubtful_holders(&view, stripe, &due_nodes))
+                });
+                let mut queue = state.stripes.queue.lock();
+                match doubtful_nodes {
+                    None => queue.insert_blob(handle.hash, StripeStatus::Unchecked),
+                    Some(nodes) if nodes.is_empty() => {}
+                    Some(nodes) => queue.request_holder_check(handle.hash, nodes),
+                }
             };
-            state.queue_shards(StripeStatus::Unchecked, is_doubtful).await;
+            state.visit_shards(queue_check).await;
             state.stripes.restarted_nodes.lock().retain(|node, _| !due_nodes.contains_key(node));
             state.stripes.scanned_view_version.store(view.version(), SeqCst);
         }

@@ -1,5 +1,6 @@
 //! Uploads and reads of striped blobs, and the fixtures for all tests of stripes.
 
+mod churn;
 mod conversion;
 mod repair;
 
@@ -359,6 +360,24 @@ async fn a_read_from_a_slow_home_turns_to_the_shards() {
     let results = reader.fetch_closures(vec![location], &TransferMeter::default()).await;
     assert!(results[0].is_ok());
     let elapsed = started_at.elapsed();
+    assert!(elapsed < Duration::from_secs(3), "{elapsed:?} of simulated time");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_from_a_slow_forwarder_turns_to_the_shards() {
+    let cluster = start_cluster(20);
+    let blob = cluster.upload_blob(1, LARGE_BLOB_BYTES).await;
+    cluster.evict_blob(&blob);
+    let holders = cluster.list_shard_holders(&blob);
+    let others = Vec::from_iter((0..20).filter(|node| !holders.contains(node)));
+    cluster.network.limit_link(others[0], 1 << 20);
+    let read_later = async {
+        sleep(Duration::from_secs(1)).await;
+        let started_at = Instant::now();
+        cluster.assert_fetchable(others[1], &blob).await;
+        started_at.elapsed()
+    };
+    let ((), elapsed) = futures::join!(cluster.assert_fetchable(others[0], &blob), read_later);
     assert!(elapsed < Duration::from_secs(3), "{elapsed:?} of simulated time");
 }
 

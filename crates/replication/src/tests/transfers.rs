@@ -286,6 +286,32 @@ async fn a_late_read_turns_to_another_holder_and_returns_if_that_lacks_the_objec
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_read_returns_to_a_late_holder_if_the_other_is_slower() {
+    for size_bytes in [500_000, 4 << 20] {
+        let (cluster, blob) = (TestCluster::start(5), create_blob(1, size_bytes));
+        let earlier_blob = create_blob(2, 2 << 20);
+        cluster.get_node(3).store.insert_cached(earlier_blob.clone());
+        measure_fetch(&cluster, &earlier_blob, 0, 3).await;
+        for node in [1, 2] {
+            cluster.get_node(node).store.insert_cached(blob.clone());
+            cluster.network.limit_link(node, size_bytes as u32 / 20);
+        }
+        let reader = cluster.get_replication(0);
+        let first_node = reader.state.rank_sources(&[1, 2])[0];
+        cluster.network.limit_link(first_node, 2 * size_bytes as u32);
+        let recover_link = async {
+            sleep(Duration::from_millis(500)).await;
+            cluster.network.limit_link(first_node, u32::MAX);
+        };
+        let (meter, start_time) = (TransferMeter::default(), Instant::now());
+        let fetch = reader.fetch_objects(vec![create_location(&blob, &[1, 2])], &meter);
+        assert_eq!(futures::join!(fetch, recover_link).0, [Ok(())]);
+        let elapsed = start_time.elapsed();
+        assert!(elapsed < Duration::from_secs(3), "{size_bytes} bytes: {elapsed:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_reader_with_a_slow_link_does_not_alternate_between_holders() {
     for (size_bytes, is_range) in [(500_000, false), (2 << 20, false), (2 << 20, true)] {
         let (cluster, blob) = (TestCluster::start(5), create_blob(1, size_bytes));

@@ -63,12 +63,10 @@ impl State {
     ) -> Option<Download> {
         let mut may_read_shards = true;
         while let Some((node, mode)) = download.sources.pop() {
-            // A forwarder may be waiting for its own source.
-            let is_hedged = may_read_shards && mode != ReadMode::Forwarded;
             let result = tokio::select! {
                 biased;
                 result = self.download_from_source(&download, (node, mode), meter) => result,
-                location = self.wait_for_stripe_hedge(&download, node), if is_hedged => {
+                location = self.wait_for_stripe_hedge(&download, (node, mode)), if may_read_shards => {
                     may_read_shards = false;
                     download = Box::pin(self.download_shards(download, &location, meter)).await?;
                     Err(ChunkError::SlowSource)
@@ -105,7 +103,7 @@ impl State {
         meter: &TransferMeter,
     ) -> Result<Reception, ChunkError> {
         let wait_for_hedge = || {
-            let list_alternatives = || self.list_alternatives(download);
+            let list_alternatives = |is_overdue| self.list_alternatives(download, is_overdue);
             self.wait_for_download_hedge(download, (node, mode), CHUNK_BYTES, list_alternatives)
         };
         let opening = run_until(

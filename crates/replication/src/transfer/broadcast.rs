@@ -47,7 +47,7 @@ impl BroadcastTrees {
         hash: Hash,
         size_bytes: u64,
         reader: NodeIndex,
-        is_live: impl Fn(NodeIndex) -> bool,
+        can_forward: impl Fn(NodeIndex) -> bool,
     ) -> TreePosition {
         if self.current.len() >= TREES_PER_GENERATION {
             self.previous = std::mem::take(&mut self.current);
@@ -71,7 +71,7 @@ impl BroadcastTrees {
                 let candidates =
                     (0..tree.len()).filter(|index| tree[*index].child_count < MAX_CHILD_COUNT);
                 match candidates.min_by_key(|index| get_delay(&tree[*index])) {
-                    Some(index) if index != 0 && !is_live(tree[index].node) => {
+                    Some(index) if index != 0 && !can_forward(tree[index].node) => {
                         tree[index].child_count = MAX_CHILD_COUNT;
                     }
                     index => break index.unwrap_or(0),
@@ -85,7 +85,7 @@ impl BroadcastTrees {
         let (depth, mut ancestors) = (tree[index].level - 1, NodeList::new());
         while tree[index].parent != 0 && ancestors.len() < MAX_ANCESTOR_COUNT {
             index = tree[index].parent as usize;
-            ancestors.extend(Some(tree[index].node).filter(|node| is_live(*node)));
+            ancestors.extend(Some(tree[index].node).filter(|node| can_forward(*node)));
         }
         TreePosition { depth, ancestors }
     }

@@ -66,7 +66,7 @@ impl State {
         download: &Download,
         (node, mode): (NodeIndex, ReadMode),
         size_bytes: u64,
-        list_alternatives: impl Fn() -> NodeList,
+        list_alternatives: impl Fn(bool) -> NodeList,
     ) {
         let wait_for_hedge =
             |mode| self.wait_for_hedge((node, mode), size_bytes, &list_alternatives);

@@ -30,6 +30,8 @@ const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(200);
 /// A read that takes this long without being late may be delayed by the reader's own link.
 const LONG_READ_TIME: Duration = Duration::from_millis(250);
+/// A late read of this age is *overdue*. It also turns to a source that was slow or late before.
+const OVERDUE_READ_TIME: Duration = Duration::from_secs(1);
 
 /// The nodes to ask, last first.
 pub(super) type Sources = smallvec::SmallVec<[(NodeIndex, ReadMode); 4]>;
@@ -133,12 +135,12 @@ impl State {
     }
 
     /// Returns once a read from `source`, whose replies have `size_bytes`, should be repeated at one
-    /// of the nodes from `list_alternatives`.
+    /// of the nodes from `list_alternatives`, whose argument is whether the read is overdue.
     pub(super) async fn wait_for_hedge(
         &self,
         (source, mode): (NodeIndex, ReadMode),
         size_bytes: u64,
-        list_alternatives: impl Fn() -> NodeList,
+        list_alternatives: impl Fn(bool) -> NodeList,
     ) {
         let request_time = Instant::now();
         sleep(MIN_HEDGE_DELAY).await;
@@ -157,8 +159,14 @@ impl State {
             }
             if is_late || is_outlier {
                 let is_slow = self.create_slowness_predicate();
-                let is_better = |node| node != source && self.may_answer(node) && !is_slow(node);
-                if list_alternatives().into_iter().any(is_better)
+                // Without another source to compare with, the reader's own link may be the cause.
+                let is_overdue = is_late
+                    && request_time.elapsed() >= OVERDUE_READ_TIME
+                    && speeds.lock().predict_duration(source, size_bytes).is_some();
+                let is_better = |node| {
+                    node != source && self.may_answer(node) && (is_overdue || !is_slow(node))
+                };
+                if list_alternatives(is_overdue).into_iter().any(is_better)
                     && (is_outlier || speeds.lock().reserve_hedge())
                 {
                     tracing::trace!(target: "mechanism", source, "hedged read");
@@ -178,11 +186,14 @@ impl State {
     }
 
     /// If every source is late, the reader's own link is slow, and each hedge queues another copy on it.
-    pub(super) fn list_alternatives(&self, download: &Download) -> NodeList {
+    /// So only an overdue read returns to a source that was late, and only once.
+    pub(super) fn list_alternatives(&self, download: &Download, is_overdue: bool) -> NodeList {
         let downloads = self.transfers.downloads.lock();
         let added = downloads.get(&download.handle.hash).into_iter().flat_map(|e| &e.added_sources);
         let nodes = download.sources.iter().map(|(node, _)| node).chain(added).copied();
-        nodes.filter(|node| !download.deferred_sources.contains(node)).collect()
+        let count_deferrals =
+            |node| download.deferred_sources.iter().filter(|n| **n == node).count();
+        nodes.filter(|node| count_deferrals(*node) <= usize::from(is_overdue)).collect()
     }
 
     /// Makes `node` the download's last source, since the others may lack the object.

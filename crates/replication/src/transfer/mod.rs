@@ -120,7 +120,7 @@ struct Download {
     /// Of a long tree or thunk, once a source has named it. Otherwise 0.
     length: u64,
     sources: hedging::Sources,
-    /// The sources that were late. No hedge returns to them.
+    /// Has a source once for each time that it was late.
     deferred_sources: NodeList,
     progress: watch::Sender<Progress>,
     /// Orders the waits among the readers of the object. See [`forwarding`].

@@ -139,7 +139,7 @@ impl State {
             let hedge = async {
                 // The reader of a stripe hedges among its shards.
                 let Origin::Node(node) = origin else { return std::future::pending().await };
-                self.wait_for_hedge((node, ReadMode::Direct), CHUNK_BYTES, || blob.holders.clone())
+                self.wait_for_hedge((node, ReadMode::Direct), CHUNK_BYTES, |_| blob.holders.clone())
                     .await
             };
             match run_until(self.read_remote_range(source, run_start, &range, meter), hedge)
@@ -171,7 +171,7 @@ impl State {
                     )
                     .await
                 };
-                let list_untried = || sources[..untried_count].into();
+                let list_untried = |_| sources[..untried_count].into();
                 let hedge =
                     self.wait_for_hedge((node, ReadMode::Direct), CHUNK_BYTES, list_untried);
                 match run_until(read, hedge).await {

@@ -104,9 +104,11 @@ impl State {
         size_bytes: u64,
         reader: NodeIndex,
     ) -> TreePosition {
-        let view = self.get_view();
-        let is_live = |node| view.is_up(node) && self.transport.is_reachable(node);
-        self.transfers.trees.lock().add_reader(hash, size_bytes, reader, is_live)
+        let (view, slow_nodes) = (self.get_view(), self.list_slow_nodes());
+        let can_forward = |node| {
+            view.is_up(node) && self.transport.is_reachable(node) && !slow_nodes.contains(&node)
+        };
+        self.transfers.trees.lock().add_reader(hash, size_bytes, reader, can_forward)
     }
 
     fn read_content(

@@ -81,8 +81,9 @@ impl State {
         let depths = forwarded.map(Download::get_depth).collect();
         let request = ReadObjects { hashes, mode, depths, expected_bytes: size_bytes };
         let (request_time, call) = (Instant::now(), self.call(node, request, size_bytes));
-        let list_alternatives =
-            || downloads.iter().flat_map(|download| self.list_alternatives(download)).collect();
+        let list_alternatives = |is_overdue| {
+            downloads.iter().flat_map(|d| self.list_alternatives(d, is_overdue)).collect()
+        };
         let hedge = self.wait_for_download_hedge(
             &downloads[0],
             (node, mode),

@@ -34,7 +34,7 @@ impl State {
             let handles = indexes.iter().map(|index| blobs[*index].handle).collect();
             let locations = || indexes.iter().map(|index| &blobs[*index]);
             let size_bytes = locations().map(|blob| blob.handle.size).sum();
-            let list_holders = move || locations().flat_map(|blob| blob.holders.clone()).collect();
+            let list_holders = move |_| locations().flat_map(|blob| blob.holders.clone()).collect();
             async move {
                 let read = self.read_blobs_from(*source, handles, meter);
                 if *source == self.local_index {

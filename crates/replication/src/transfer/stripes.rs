@@ -2,6 +2,7 @@
 
 use super::forwarding::{BLOCKED_DEPTH, ROOT_DEPTH};
 use super::{Download, TransferMeter};
+use crate::messages::ReadMode;
 use crate::objects::ObjectRecord;
 use crate::state::State;
 use crate::stripes::StripeLocation;
@@ -12,6 +13,8 @@ use tokio::time::sleep;
 
 /// A home is slow if its reader receives less than `MIN_BYTES_PER_INTERVAL` in this time.
 const HOME_CHECK_INTERVAL: Duration = Duration::from_millis(400);
+/// The same for a forwarder, which has nothing to send until it has decoded a row.
+const FORWARDER_CHECK_INTERVAL: Duration = Duration::from_millis(1200);
 const MIN_BYTES_PER_INTERVAL: u64 = 4 << 20;
 
 impl State {
@@ -34,21 +37,25 @@ impl State {
         self.download_shards(download, location, meter).await
     }
 
-    /// Returns the blob's stripe once `source`, which has its only plain copy, proves slow.
+    /// Returns the blob's stripe once `source`, which is the last for a plain copy, proves slow.
     pub(super) async fn wait_for_stripe_hedge(
         self: &Arc<Self>,
         download: &Download,
-        source: NodeIndex,
+        (source, mode): (NodeIndex, ReadMode),
     ) -> StripeLocation {
         let Handle { hash, size, .. } = download.handle;
         if !download.sources.is_empty() || size < self.get_storage_policy().min_striped_bytes {
             return pending().await;
         }
+        let interval = match mode {
+            ReadMode::Forwarded => FORWARDER_CHECK_INTERVAL,
+            _ => HOME_CHECK_INTERVAL,
+        };
         // If all of this node's reads together are that slow, its own link is not the cause.
         let count_bytes = || self.transfers.received_bytes.get_byte_count();
         while !self.list_slow_nodes().contains(&source) {
             let expected_bytes = count_bytes() + MIN_BYTES_PER_INTERVAL;
-            sleep(HOME_CHECK_INTERVAL).await;
+            sleep(interval).await;
             if count_bytes() < expected_bytes {
                 break;
             }
