@@ -103,7 +103,9 @@ impl State {
         }
         indexes.retain(|index| {
             let search = searches.get(keys[*index as usize].get_prefix());
-            search.proves_absence(view, &inconclusive, Redundancy::Full)
+            let untrusted_nodes = BTreeSet::from_iter(search.holders.iter().copied());
+            let redundancy = Redundancy::AllHoldersExcept(&untrusted_nodes);
+            search.proves_absence(view, &inconclusive, redundancy)
         });
         proofs.extend(indexes.into_iter().map(|index| (index, Proof::Search)));
         proofs

@@ -16,9 +16,9 @@ const SLOW_SYNC_LATENCY: Duration = Duration::from_secs(3);
 async fn start_cluster() -> TestCluster {
     let cluster = TestCluster::start(NODE_COUNT);
     for node in &cluster.nodes {
-        for member in 0..NODE_COUNT {
-            node.replication.state.transport.set_member(member, Default::default(), String::new());
-        }
+        let transport = &node.replication.state.transport;
+        transport.set_addresses((0..NODE_COUNT).map(|member| (member, String::new())));
+        assert!(transport.has_relays());
     }
     sleep(Duration::from_secs(1)).await;
     cluster
@@ -144,4 +144,14 @@ async fn claims_are_not_proved_complete_while_all_their_replicas_are_silent() {
     let reader = cluster.get_replication(reader);
     let results = reader.read_claim_records(&[key], &late_nodes, get_list).await;
     assert!(results[0].1.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wide_write_replaces_a_holder_that_is_far_slower_than_all_others() {
+    let cluster = start_cluster().await;
+    // A narrow write would wait for 1 s.
+    cluster.get_node(100).disk.set_sync_latency(Duration::from_millis(800));
+    let records = create_step_records(0..2000);
+    let written = cluster.get_replication(0).write_claim_records(records).await.unwrap();
+    assert_eq!(written.bypassed_holders, [100].into());
 }
