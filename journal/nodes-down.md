@@ -35,6 +35,20 @@ It becomes a survey if one lacks its shard, a grace period has ended, or a part 
 
 The method is `an_outage_within_the_grace_period_is_not_surveyed`. The second row is the gain of ignoring the first view, together with fewer requests from the others.
 
+A larger simulation had 250 nodes, 3,000 stripes, 50,000 small objects and 50,000 step records. Ten nodes failed at once, and one was exchanged every 10 s.
+
+| Calls of all kinds that a node sends or serves in the 30 s up to | 30 s | 60 s | 90 s | 120 s | 150 s | 180 s |
+| --- | --- | --- | --- | --- | --- | --- |
+| before | 111 | 435 | 9,023 | 3,850 | 5,778 | 7,086 |
+| after | 276 | 665 | 2,629 | 1,578 | 1,995 | 2,060 |
+
+The first minute costs more, since exposed stripes are now rebuilt in it. The comparisons of records and replicas are unchanged, and were already confined to the
+changed ranges. Two thirds of what remains are `FindParts` and `ReadRecords`, mostly for stripes whose shards do move. Five holders of the record still survey such a stripe before and after
+its builder does. Letting them wait for the builder might save a third of the total, and was not tried. The pacing is unchanged too.
+
+Repair was not the largest source of `ReadRecords` on the real machines. For 10 s at the end of the job, each of the 22 owners sent about 4,000 a second, and
+owners in a healthy job did the same for 5 s. By reading, those are the searches for displaced claims in `billing/mod.rs`.
+
 ## Slow sources
 
 | Change | Test | before | after |
