@@ -12,6 +12,8 @@ use tokio::time::Instant;
 pub(super) const BATCH_SIZE: usize = 8192;
 const MIN_EARLY_BATCH_SIZE: usize = 16;
 const BATCH_DELAY: Duration = Duration::from_millis(500);
+/// A partition's seal would otherwise claim all keys of such a block at once, and delay the job's end.
+const UNCERTAIN_BLOCK_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 struct RecordBatch {
     context: RunContext,
@@ -44,6 +46,7 @@ pub(super) struct RecordQueue {
     records: Vec<ComputationRecord>,
     claims: Vec<(Hash, StatementId)>,
     last_write: Instant,
+    last_block_check: Instant,
     pub pending_read_count: u32,
     pub pending_write_count: u32,
 }
@@ -54,6 +57,7 @@ impl RecordQueue {
             records: Vec::new(),
             claims: Vec::new(),
             last_write: now,
+            last_block_check: now,
             pending_read_count: 0,
             pending_write_count: 0,
         }
@@ -78,6 +82,13 @@ impl RunDriver {
     pub(super) fn write_records(&mut self, now: Instant, is_forced: bool) {
         let queue = &mut self.records;
         queue.records.append(&mut self.progress.take_records());
+        if self.partitions.is_some()
+            && !queue.records.is_empty()
+            && now >= queue.last_block_check + UNCERTAIN_BLOCK_CHECK_INTERVAL
+        {
+            queue.last_block_check = now;
+            self.progress.withdraw_uncertain_blocks();
+        }
         queue.claims.append(&mut self.progress.ledger_mut().take_claims());
         let count = queue.records.len().max(queue.claims.len());
         let assigned_count = self.progress.count_assigned_steps();

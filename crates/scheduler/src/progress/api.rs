@@ -368,6 +368,10 @@ impl Progress {
         self.billing.withdraw_incomplete_blocks(&self.dependencies, &self.placement);
     }
 
+    pub fn withdraw_uncertain_blocks(&mut self) {
+        self.billing.withdraw_uncertain_blocks(&self.dependencies, &self.placement);
+    }
+
     pub fn add_spending(&mut self, step: StepIndex, spending: Spending) {
         self.billing.add_spending(&self.dependencies, step, spending);
     }

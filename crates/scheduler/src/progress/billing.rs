@@ -44,6 +44,24 @@ impl Billing {
         dependencies: &Dependencies,
         placement: &Placement,
     ) {
+        self.withdraw_blocks(dependencies, placement, |_| true);
+    }
+
+    /// Anticipates [`Self::withdraw_incomplete_blocks`] for the steps that have settled.
+    pub fn withdraw_uncertain_blocks(
+        &mut self,
+        dependencies: &Dependencies,
+        placement: &Placement,
+    ) {
+        self.withdraw_blocks(dependencies, placement, |step| dependencies.steps[step].is_settled());
+    }
+
+    fn withdraw_blocks(
+        &mut self,
+        dependencies: &Dependencies,
+        placement: &Placement,
+        is_examined: impl Fn(StepIndex) -> bool,
+    ) {
         // An unreported execution may have sent a wrong value. Another that read it, or a value
         // derived from it, has claimed a key that no later execution of its step has.
         let mut may_have_wrong_value = vec![false; dependencies.steps.len()];
@@ -52,6 +70,8 @@ impl Billing {
             // Its exporter may have had an unreported execution.
             if state.is_import() {
                 may_have_wrong_value[*step as usize] = true;
+                continue;
+            } else if !is_examined(*step) {
                 continue;
             }
             let has_failed_input = || {

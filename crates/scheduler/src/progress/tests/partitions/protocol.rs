@@ -351,6 +351,25 @@ fn unreported_consumer_of_an_import_withdraws_its_block() {
 }
 
 #[test]
+fn uncertain_block_is_claimed_again_before_the_seal() {
+    for loses_workers in [false, true] {
+        let mut cluster = start_chain(2);
+        cluster.drive_owner(1);
+        cluster.owners[1].run.withdraw_uncertain_blocks();
+        if loses_workers {
+            cluster.owners[1].run.set_workers(Vec::new());
+            cluster.owners[1].run.set_workers(create_workers(WORKER_COUNT));
+        }
+        cluster.drive_until_idle();
+        let run = &mut cluster.owners[1].run;
+        run.withdraw_uncertain_blocks();
+        assert_eq!(run.ledger_mut().take_claims().len(), usize::from(loses_workers));
+        run.withdraw_incomplete_blocks();
+        assert!(run.ledger_mut().take_claims().is_empty());
+    }
+}
+
+#[test]
 fn owner_replans_in_its_range_while_enough_of_it_remains() {
     let steps = Vec::from_iter((0..800).map(|step| (step, vec![])));
     let workload = Workload::new(&steps, &Vec::from_iter(0..800));
