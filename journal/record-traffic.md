@@ -14,7 +14,7 @@ about 0.3 ms, and about one machine in fifty is several times weaker. These figu
 ## Changes
 
 Each gain is from the simulated network in virtual time, with that change alone switched off. The cases are those of `crates/replication/src/tests/record_traffic.rs`,
-on 225 nodes. **None was timed on machines.**
+on 225 nodes. None was timed alone on machines.
 
 | change | case | without | with |
 | --- | --- | --- | --- |
@@ -39,15 +39,31 @@ caused the seals' writes is an inference: they were frequent in the jobs whose o
 
 A node remembered only 32 holders that it had bypassed, so a worker's claim could count as complete after a write that bypassed more. It now remembers all.
 
+## On machines
+
+The next run on 499 machines preceded the early withdrawal of blocks. It had other changes too, other machines, and far fewer outliers, so the difference is not this work's alone.
+
+| | before, four jobs | after, ten jobs |
+| --- | --- | --- |
+| Makespan, s | 12.4 to 18.5 | 5.5 to 8.7 |
+| `WriteRecords` that a node sent or served | 963 to 1,352 | 432 to 706 |
+| `ReadRecords` | 119 to 2,686 | 53 to 165 |
+| `AnnounceBacklog` | 361 to 1,575 | At most 40 |
+| Control messages | 758 to 1,470 | 218 to 393 |
+| The median write in each second under load, in three of the jobs, s | 0.4 to 4.6 | 0.14 to 0.35 |
+| The seal, s | 0.6 to 1.4 | 0.05 to 0.46 |
+
+`WriteRecords` is still the most frequent call. Since writes are now quick, the groups make 30 to 95 a second, and each node serves about 200 requests in a job.
+
 ## Costs
 
 - A record stays on its substitute for up to 10 s longer. It has three copies meanwhile, and a drain or a change of the members starts the handoff at once.
 - If an announcement is lost, a lookup at that holder can miss for up to 10 s instead of 0.5 s. That costs an execution.
 - A holder that is only briefly late is bypassed more often, and is then listed in the control log.
 
-## Rejected, by calculation
+## Not built
 
-- **One round a second for each group while its writer is busy.** It would save about 50 requests for each node, or 250 of the 3,800 packets of a job's first 3.5 s.
-  But owners write only after the reports, so it would move their records into the tail.
+- **One round a second for each group while its writer is busy.** By the later run, it would save about 100 requests for each node, or an estimated 0.15 s of its core.
+  But owners write only after the reports, so it would move some of their records into the tail. Only machines can show which effect is larger.
 - **Fewer heartbeats.** The 25 control messages a second are 2% of a busy node's packets. The 600 a second of one weak machine were no probes: it was
   the relay of its group, as the first node of each is until it becomes an outlier. Rotating that role would need a connection for each pair in a group.
