@@ -70,6 +70,15 @@ class Driver:
             {"phase": "start", "serving_seconds": serving_seconds, "seconds": seconds}
         )
 
+    def wait_for_down_nodes(self) -> None:
+        """Waits until the cluster has marked down as many nodes as the churn stops."""
+        up_count = self.layout.node_count - len(self.layout.list_down_nodes(time.time()))
+
+        def is_marked() -> bool:
+            return self.api.read_metrics(GATEWAY_INDEXES[0])["cluster_nodes_up"] <= up_count
+
+        wait_until(is_marked, f"{up_count} nodes or fewer to be up", START_TIMEOUT_SECONDS)
+
     def collect_manifests(self, weight: str) -> None:
         start_time = time.monotonic()
         arguments = ["collect", "--listen", f"0.0.0.0:{self.context.get_collector_port(weight)}"]
@@ -85,8 +94,8 @@ class Driver:
         arguments += ["--salt", str(time.time_ns()), "--disk-bandwidth", "216MB"]
         arguments += ["--nodes", str(self.layout.node_count)]
         arguments += ["--slots", str(self.layout.slot_count)]
-        if phase == "minority":
-            # Otherwise the job could finish before its acceptance, for which the servers wait.
+        if phase in ("protect", "minority"):
+            # Otherwise the job could finish before its acceptance, and leave its inputs unpacked.
             arguments.append("--protect")
         run = json.loads(self.context.run_benchmark(arguments, gateway_indexes).splitlines()[-1])
         # The result must outlast a failure to read its timeline.

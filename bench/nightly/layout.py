@@ -16,6 +16,8 @@ from typing import Any, TypeVar
 GATEWAY_INDEXES = (1, 2, 3)
 DEDICATED_NODE_COUNT = 4
 REQUEST_TIMEOUT_SECONDS = 30
+CHURN_INTERVAL_SECONDS = 5
+NODES_PER_DOWN_NODE = 25
 Value = TypeVar("Value")
 Record = dict[str, Any]
 
@@ -53,6 +55,14 @@ class Layout:
 
     def list_nodes(self, host: str) -> list[int]:
         return [index for index in range(self.node_count) if self.get_address(index)[0] == host]
+
+    def list_down_nodes(self, unix_time: float) -> list[int]:
+        """Returns the nodes that are down under churn. Each interval replaces one of them."""
+        others = [index for index in range(self.node_count) if index not in GATEWAY_INDEXES]
+        random.Random(0).shuffle(others)
+        first = int(unix_time / CHURN_INTERVAL_SECONDS)
+        positions = range(first, first + max(1, self.node_count // NODES_PER_DOWN_NODE))
+        return [others[position % len(others)] for position in positions]
 
     def list_minority(self) -> list[int]:
         """Returns a largest minority. It includes all gateways but the last."""

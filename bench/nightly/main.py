@@ -45,12 +45,15 @@ def create_parser() -> argparse.ArgumentParser:
     run = add_phase("run", help="run the graph with new salts")
     for phase in upload, run:
         phase.add_argument("weight", choices=["light", "heavy"])
+    add_phase("protect", help="run the light graph, and pack its inputs")
     add_phase("latency", help="run one-step jobs")
     failover = add_phase(
         "failover", help="run the heavy graph; kill its coordinator and the leader"
     )
     minority = add_phase("minority", help="run the heavy graph; stop the largest minority")
-    for phase in run, failover:
+    churn = add_phase("churn", help="run the light graph while 4%% of the nodes are down")
+    churn.add_argument("--seconds", type=float, default=90, help="for which nodes are down")
+    for phase in run, failover, churn:
         phase.add_argument("--repeats", type=int, default=3)
     for phase in failover, minority:
         phase.add_argument("--delay-seconds", type=float, default=15, help="from the job's start")
@@ -94,12 +97,18 @@ def run_driver_phase(driver: Driver, arguments: argparse.Namespace) -> None:
         case "run":
             for _ in range(arguments.repeats):
                 driver.measure_job(arguments.weight)
+        case "protect":
+            driver.print_record(driver.run_job("protect", "light", GATEWAY_INDEXES[:1]))
         case "latency":
             driver.measure_latency()
         case "failover":
             for _ in range(arguments.repeats):
                 driver.print_record(driver.run_job("failover", "heavy", GATEWAY_INDEXES))
                 driver.wait_for_cluster()
+        case "churn":
+            driver.wait_for_down_nodes()
+            for _ in range(arguments.repeats):
+                driver.print_record(driver.run_job("churn", "light", GATEWAY_INDEXES[:1]))
         case "minority":
             driver.print_record(driver.run_job("minority", "heavy", GATEWAY_INDEXES))
 
@@ -112,6 +121,8 @@ def run_server_phase(server: Server, arguments: argparse.Namespace) -> None:
             server.upload_shard(arguments.weight)
         case "failover":
             server.kill_coordinators_and_leaders(arguments.delay_seconds, arguments.repeats)
+        case "churn":
+            server.follow_churn(arguments.seconds)
         case "minority":
             server.stop_minority(arguments.delay_seconds)
         case "events":

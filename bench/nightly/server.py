@@ -13,7 +13,7 @@ from functools import partial
 from pathlib import Path
 
 from context import Context
-from layout import GATEWAY_INDEXES, Record, wait_until
+from layout import CHURN_INTERVAL_SECONDS, GATEWAY_INDEXES, Record, wait_until
 
 EVENT_PATTERN = re.compile("elected leader|stepped down|changing the liveness|panicked|ERROR")
 MAX_EVENT_LENGTH = 240
@@ -140,6 +140,18 @@ class Server:
                 self.kill_nodes(indexes)
                 self.wait_until_finished(job_id)
                 self.start_nodes()
+
+    def follow_churn(self, duration_seconds: float) -> None:
+        """Kills and restarts this host's nodes as the layout says, and finally starts them all."""
+        end_time = time.time() + duration_seconds
+        while time.time() < end_time:
+            down_indexes = set(self.layout.list_down_nodes(time.time())).intersection(self.indexes)
+            self.kill_nodes(sorted(down_indexes))
+            for index in set(self.indexes) - down_indexes:
+                if self.find_process(index) is None:
+                    self.spawn_node(index)
+            time.sleep(CHURN_INTERVAL_SECONDS - time.time() % CHURN_INTERVAL_SECONDS)
+        self.start_nodes()
 
     def stop_minority(self, delay_seconds: float) -> None:
         """Stops this host's share of the largest minority, once the next job is accepted."""

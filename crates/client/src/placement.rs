@@ -9,7 +9,9 @@ mod nightly_tests;
 
 use crate::LocalObject;
 use crate::api::{HomeLoad, HomeRequest, MAX_RESERVED_HOME_COUNT};
-use hashfold_model::{ClusterView, Graph, Hash, Location, Map, NodeIndex, NodeList, Position};
+use hashfold_model::{
+    ClusterView, Graph, Hash, Location, Map, NodeIndex, NodeList, Position, ScaleOptions,
+};
 use hashfold_scheduler::{
     Planner, PlanningState, Topology, ValueId, WorkerCapacity, list_home_nodes,
 };
@@ -19,12 +21,13 @@ use std::collections::{BTreeMap, BinaryHeap};
 /// A home takes this much, or a quarter more than its share. Its further inputs form runs of that weight.
 const MIN_HOME_WEIGHT: u64 = 16 << 20;
 /// One upload may be a shard of a graph. On all workers, each step of its reductions would read from
-/// other nodes. So beyond this many homes, each needs `HOME_STEP_COUNT` steps or `HOME_BYTES` bytes.
-const MIN_HOME_COUNT: usize = 8;
+/// other nodes. So an upload of up to `SHARD_BYTES` has this many homes, unless each further one
+/// gets `HOME_STEP_COUNT` steps.
+const MIN_HOME_COUNT: u64 = 8;
 const HOME_STEP_COUNT: usize = 128;
-const HOME_BYTES: u64 = 32 << 20;
+const SHARD_BYTES: u64 = 256 << 20;
 /// A node is a home of about `MIN_HOME_COUNT` shards.
-const RUNS_PER_HOME: u64 = RUNS_PER_NODE / MIN_HOME_COUNT as u64;
+const RUNS_PER_HOME: u64 = RUNS_PER_NODE / MIN_HOME_COUNT;
 /// More runs balance the load better. Fewer runs keep more of a reduction on one node.
 const RUNS_PER_NODE: u64 = 16;
 /// What an object costs besides its bytes.
@@ -129,6 +132,12 @@ impl PlanningState for UnplacedObjects {
     }
 }
 
+/// Where messages are relayed, a value that crosses nodes costs more than the parallelism gains.
+fn get_min_home_count(node_count: usize) -> u64 {
+    let has_grid = node_count > ScaleOptions::default().max_node_count_without_grid;
+    if has_grid { MIN_HOME_COUNT / 2 } else { MIN_HOME_COUNT }
+}
+
 /// Consecutive workers, which are neighbors in the transport's grid. The result is sorted.
 fn select_home_workers(
     mut workers: Vec<WorkerCapacity>,
@@ -136,9 +145,10 @@ fn select_home_workers(
     (step_count, objects): (usize, &[LocalObject]),
 ) -> Vec<WorkerCapacity> {
     let size_bytes: u64 = objects.iter().map(|object| object.handle.size).sum();
-    let count = (step_count / HOME_STEP_COUNT).max(size_bytes.div_ceil(HOME_BYTES) as usize);
+    let min_count = get_min_home_count(workers.len());
+    let count = size_bytes.div_ceil(SHARD_BYTES / min_count).max(min_count) as usize;
     workers.rotate_left(first_index);
-    workers.truncate(count.max(MIN_HOME_COUNT));
+    workers.truncate(count.max(step_count / HOME_STEP_COUNT));
     workers.sort_unstable_by_key(|worker| worker.node);
     workers
 }
@@ -229,7 +239,7 @@ fn plan_positions(
     nodes.rotate_left(first_index);
     let total_weight: u64 = objects.iter().map(get_weight).sum();
     let node_weight = total_weight / nodes.len() as u64;
-    let shard_home_weight = (total_weight / MIN_HOME_COUNT as u64).min(HOME_BYTES);
+    let shard_home_weight = total_weight.min(SHARD_BYTES) / get_min_home_count(nodes.len());
     let home_weight = MIN_HOME_WEIGHT.max(node_weight.max(shard_home_weight) / 4 * 5);
 
     let mut residents: BTreeMap<NodeIndex, (Vec<usize>, u64)> = BTreeMap::new();
@@ -355,7 +365,7 @@ mod tests {
         let homes = objects.iter().map(|object| (object.handle.hash, 7)).collect();
         let positions = plan_positions(&objects, &homes, &view, draw_first_node(&objects, &view));
         let holders: Vec<_> = positions.iter().map(|at| view.select_holders(*at)[0]).collect();
-        assert_eq!(holders.chunk_by(|first, second| first == second).count(), 10);
+        assert_eq!(holders.chunk_by(|first, second| first == second).count(), 8);
     }
 
     /// Each of `chain_count` chains reads a new one of `objects` at each step, and they arrive by level.
@@ -383,7 +393,7 @@ mod tests {
     fn homes_are_few_consecutive_workers_unless_the_upload_is_large() {
         let view = create_view(240);
         for (count, size, expected_count) in
-            [(240, 80 << 10, 8), (240, 4 << 20, 30), (30_720, 1, 240)]
+            [(240, 80 << 10, 4), (240, 4 << 20, 15), (30_720, 1, 240)]
         {
             let objects = create_objects(count, size, 1);
             let positions =

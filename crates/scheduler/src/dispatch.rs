@@ -17,6 +17,8 @@ const MAX_ASSIGNMENT_STEP_COUNT: usize = 8192;
 const PROBE_INTERVAL: Duration = Duration::from_millis(150);
 /// Bounds the rate of the probes of workers that are busy.
 const PROBE_INTERVAL_PER_WORKER: Duration = Duration::from_millis(2);
+/// An owner executes steps too, and a few hundred probes a second would take most of one core.
+const PARTITION_PROBE_INTERVAL_PER_WORKER: Duration = Duration::from_millis(25);
 /// An idle worker gets the values of its ready steps after one probe interval without progress, and the
 /// steps after this many. A step that was sent twice makes the run repeat its block's claims at the end.
 const STEP_RESEND_FACTOR: u32 = 5;
@@ -138,6 +140,7 @@ pub(crate) struct Dispatcher {
     losses: WorkerLosses,
     workers_to_contact: BTreeSet<NodeIndex>,
     probe_interval: Duration,
+    probe_interval_per_worker: Duration,
     window_step_count: u32,
     /// Steps were taken back from a worker, and must be planned again.
     pub has_returned_steps: bool,
@@ -156,6 +159,7 @@ impl Dispatcher {
             losses: WorkerLosses::default(),
             workers_to_contact: BTreeSet::new(),
             probe_interval: PROBE_INTERVAL * if is_nested { NESTED_PROBE_FACTOR } else { 1 },
+            probe_interval_per_worker: PROBE_INTERVAL_PER_WORKER,
             window_step_count: context.window_step_count,
             has_returned_steps: false,
             now: Duration::ZERO,
@@ -189,6 +193,14 @@ impl Dispatcher {
     /// Each worker's totals over all its sessions.
     pub fn iterate_totals(&self) -> impl Iterator<Item = (NodeIndex, WorkerStatus)> + '_ {
         self.workers.iter().map(|(node, worker)| (*node, worker.get_totals(self.now)))
+    }
+
+    pub fn use_partition_probe_interval(&mut self) {
+        self.probe_interval_per_worker = PARTITION_PROBE_INTERVAL_PER_WORKER;
+    }
+
+    pub fn has_used_worker(&self, node: NodeIndex) -> bool {
+        self.workers.contains_key(&node)
     }
 
     /// Returns whether `capacities` changed.
@@ -364,7 +376,7 @@ impl Dispatcher {
             }
         }
         let busy_interval =
-            self.probe_interval + PROBE_INTERVAL_PER_WORKER * self.workers.len() as u32;
+            self.probe_interval + self.probe_interval_per_worker * self.workers.len() as u32;
         let resend_interval = RESEND_INTERVAL + RESEND_INTERVAL_PER_STEP * self.assigned_count;
         // Windows follow the ranks of one plan, but the steps of a later one come after them.
         let mut is_stalled = None;

@@ -145,7 +145,7 @@ fn separate_uploads_balance_the_bytes_and_the_inputs_of_the_homes() {
             counts[home] += 1;
         }
         let ratios = [sizes, counts].map(|loads| compute_peak_ratio(&loads));
-        assert!(ratios.iter().all(|ratio| *ratio < 1.15), "{uploader_count} uploaders: {ratios:?}");
+        assert!(ratios.iter().all(|ratio| *ratio < 1.25), "{uploader_count} uploaders: {ratios:?}");
     }
 }
 

@@ -166,6 +166,13 @@ impl Services {
                 },
             };
             resources.extend(link);
+            let is_new_delay = |resource: &SlowResource| {
+                matches!(resource, SlowResource::Disk | SlowResource::Link)
+                    && !logged.contains(resource)
+            };
+            if resources.iter().any(is_new_delay) && self.is_host_saturated().await {
+                resources.retain(|resource| !is_new_delay(resource));
+            }
             resources.extend(host.borrow().then_some(SlowResource::Host));
             if let Some(peer_rate) =
                 reference.as_ref().and_then(|known| known.speed?.read_bytes_per_second)

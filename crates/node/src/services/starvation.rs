@@ -5,15 +5,19 @@
 //! shows no symptom, so it lasts for a time that grows with each repetition (journal/tail.md).
 
 use super::Services;
+use super::cpu_history::weigh_traffic;
 use crate::rpc::{CALL_TIMEOUT, HostLoad, MeasureStarvation};
 use futures::{StreamExt, stream::FuturesUnordered};
 use std::future::ready;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
-/// A starved process gets less than one part in this many of a core. The kernel and a tunnel leave a
-/// healthy one a quarter or more.
+/// A starved node gets less than one part in this many of a core, for its process and its packets.
 const STARVED_CORE_DIVISOR: u32 = 6;
+/// What the kernel and a tunnel spend outside the process, for each unit of [`weigh_traffic`].
+const TRAFFIC_NS_PER_BYTE: u64 = 20;
+/// A node that waits for its disk or its link leaves at least one part in this many of a core idle.
+const WAITING_CORE_DIVISOR: u32 = 4;
 /// The host of a starved process has less than one part in this many of a core idle.
 const IDLE_CORE_DIVISOR: u32 = 16;
 const MEASUREMENT_TIME: Duration = Duration::from_millis(200);
@@ -28,6 +32,13 @@ const MIN_VERDICT_DURATION: Duration = Duration::from_secs(15);
 const VERDICT_GROWTH_FACTOR: u32 = 4;
 /// A verdict is also a repetition for this long after the previous one has ended.
 const MAX_VERDICT_DURATION: Duration = Duration::from_secs(600);
+
+struct CoreUsage {
+    elapsed: Duration,
+    /// Of the process, and of its packets outside it.
+    own: Duration,
+    idle: Duration,
+}
 
 /// `previous` is the duration and the end of the previous verdict.
 fn compute_verdict_duration(previous: Option<(Duration, Instant)>) -> Duration {
@@ -72,15 +83,38 @@ impl Services {
         }
     }
 
-    /// Whether the host has no idle time in the next `duration`, and yet gives this process little.
-    async fn is_starved_during(&self, duration: Duration) -> bool {
-        let (start_time, start) = (Instant::now(), self.options.processor.read_cpu_times());
+    /// Covers the next `duration`. `None` if the platform does not count idle time.
+    async fn measure_core_usage(&self, duration: Duration) -> Option<CoreUsage> {
+        let read_counters = || {
+            let traffic_bytes = weigh_traffic(self.transport.get_traffic_counts());
+            (self.options.processor.read_cpu_times(), traffic_bytes)
+        };
+        let (start_time, (start, start_bytes)) = (Instant::now(), read_counters());
         sleep(duration).await;
-        start.zip(self.options.processor.read_cpu_times()).is_some_and(|(start, end)| {
-            let elapsed = start_time.elapsed();
-            STARVED_CORE_DIVISOR * end.process.saturating_sub(start.process) < elapsed
-                && IDLE_CORE_DIVISOR * end.idle.saturating_sub(start.idle) < elapsed
+        let (end, end_bytes) = read_counters();
+        let (start, end) = start.zip(end)?;
+        let traffic_time = Duration::from_nanos(TRAFFIC_NS_PER_BYTE * (end_bytes - start_bytes));
+        Some(CoreUsage {
+            elapsed: start_time.elapsed(),
+            own: end.process.saturating_sub(start.process) + traffic_time,
+            idle: end.idle.saturating_sub(start.idle),
         })
+    }
+
+    /// Whether the host has no idle time in the next `duration`, and yet gives this node little.
+    async fn is_starved_during(&self, duration: Duration) -> bool {
+        self.measure_core_usage(duration).await.is_some_and(|CoreUsage { elapsed, own, idle }| {
+            STARVED_CORE_DIVISOR * own < elapsed && IDLE_CORE_DIVISOR * idle < elapsed
+        })
+    }
+
+    /// Whether a lack of CPU time may explain late reads and syncs. A small cluster does not measure
+    /// that, since there a false verdict costs less than a late one.
+    pub(super) async fn is_host_saturated(&self) -> bool {
+        let node_count = self.view.borrow().members().len();
+        node_count >= self.options.scale().min_starvation_check_node_count
+            && (self.measure_core_usage(MEASUREMENT_TIME).await)
+                .is_some_and(|usage| WAITING_CORE_DIVISOR * usage.idle < usage.elapsed)
     }
 
     pub(crate) async fn report_starvation(self) -> HostLoad {

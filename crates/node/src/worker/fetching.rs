@@ -5,6 +5,7 @@ use crate::services::Hold;
 use futures::future::join_all;
 use hashfold_model::{Hash, Kind, Location};
 use hashfold_replication::TransferMeter;
+use tokio::time::Instant;
 
 /// Inputs of up to this size are fetched together. A larger one must not delay them.
 const BATCHED_FETCH_LIMIT_BYTES: u64 = 1 << 20;
@@ -35,13 +36,17 @@ impl Worker {
     /// All of `fetches` belong to one run, and a module is alone.
     async fn fetch_inputs(self, fetches: Vec<Fetch>) {
         let Fetch { attachment: run, is_module, location, .. } = &fetches[0];
+        let start_time = Instant::now();
         let results = if *is_module {
             vec![self.load_module(run.context.tenant, location, &run.meter).await]
         } else {
             let locations = fetches.iter().map(|fetch| fetch.location.clone()).collect();
             self.fetch_and_hold(locations, &run.meter).await
         };
+        let duration_us = start_time.elapsed().as_micros() as u64;
         for (fetch, hold) in fetches.iter().zip(&results) {
+            let Fetch { is_module, is_shared, location: Location { handle, holders }, .. } = fetch;
+            tracing::trace!(target: "fetch", size_bytes = handle.size, duration_us, is_module, is_shared, ?holders);
             // Its holders keep what is worth caching. The only holder of a striped blob has to fetch it.
             let is_home = fetch.location.holders[..] == [self.index];
             if let (Ok(hold), false) = (hold, fetch.is_module || fetch.is_shared || is_home) {

@@ -1,7 +1,6 @@
 //! Reports steps to their run's owner, and keeps the reports of a job for the owner's successor.
 
 use super::Worker;
-use super::cancellation::ReportGuard;
 use crate::rpc::takeover::RetainedReports;
 use crate::rpc::{CALL_TIMEOUT, ReportSteps};
 use hashfold_model::{Map, StepIndex, wire};
@@ -54,25 +53,16 @@ impl ReportLog {
 }
 
 impl Worker {
-    pub(super) fn start_reports(
-        &self,
-        reports: Vec<(RunId, StepReport)>,
-        mut guards: BTreeMap<RunId, ReportGuard>,
-    ) {
+    pub(super) fn start_reports(&self, reports: Vec<(RunId, StepReport)>) {
         let mut runs: BTreeMap<RunId, Vec<StepReport>> = BTreeMap::new();
         reports.into_iter().for_each(|(run, report)| runs.entry(run).or_default().push(report));
         for (run, steps) in runs {
-            self.tasks.spawn(self.clone().report_steps(run, steps, guards.remove(&run)));
+            self.tasks.spawn(self.clone().report_steps(run, steps));
         }
     }
 
     /// A finished step is either in a successor's replay, or reported to it.
-    async fn report_steps(
-        self,
-        id: RunId,
-        mut steps: Vec<StepReport>,
-        _guard: Option<ReportGuard>,
-    ) {
+    async fn report_steps(self, id: RunId, mut steps: Vec<StepReport>) {
         let count = steps.len() as u32;
         let (Some(run), Some(mut status)) = ({
             let mut state = self.state.lock();

@@ -57,8 +57,6 @@ pub(crate) struct WorkerJob {
     pub(super) thunk_count: AtomicU64,
     pub(super) thunk_cache: Arc<ThunkCache>,
     pub(super) rereads: super::rereads::Rereads,
-    /// Each finished step of the description has a read guard until it is reported.
-    pub(super) unreported_steps: Arc<tokio::sync::RwLock<()>>,
 }
 
 impl WorkerRun {
@@ -225,7 +223,7 @@ impl Worker {
         }
     }
 
-    pub(super) fn has_job_ended(&self, job: JobId) -> bool {
+    fn has_job_ended(&self, job: JobId) -> bool {
         self.control.find_unfinished_job(job).is_none()
             && self.control.get_job(job).is_ok_and(|entry| entry.is_some_and(|e| e.end.is_some()))
     }
@@ -261,7 +259,9 @@ impl Worker {
         loop {
             let view = self.get_view();
             let (runs, silent) = self.update_worker(|state| {
-                state.queue.set_peers(self.list_peers(&view));
+                state
+                    .queue
+                    .set_peers(self.list_peers(&view), self.transport.get_grid_width().is_some());
                 state.jobs.retain(|_, job| job.strong_count() > 0);
                 if cfg!(debug_assertions) {
                     state.queue.check_invariants();

@@ -103,7 +103,8 @@ impl Worker {
         attempt.continuation.history = history;
         let (step, duration_us) = (task.step_id.step, attempt.executing.as_micros() as u64);
         let (partition, input_count) = (task.step_id.run.partition, task.values.len());
-        tracing::trace!(target: "execution", step, duration_us, partition, input_count);
+        let waiting_us = attempt.waiting.as_micros() as u64;
+        tracing::trace!(target: "execution", step, duration_us, waiting_us, partition, input_count);
         if history.memory_bytes > 0 {
             self.memory_available.notify_all();
         }

@@ -238,3 +238,45 @@ async fn starved_node_is_an_outlier_only_among_healthy_peers_on_other_hosts() {
     assert!(!is_outlier_among::<0, 9>().await, "the peers are starved too");
     assert!(!is_outlier_among::<1, 1>().await, "the peers share its host");
 }
+
+#[tokio::test(start_paused = true)]
+async fn node_whose_own_traffic_takes_its_core_is_not_starved() {
+    let mut cluster = start_cluster().await;
+    PROCESSOR.with(|processor| processor.set_starved(true));
+    let lines = create_spinning_job(&mut cluster, 0).await;
+    let source = cluster.nodes[&0].store().clone();
+    let reader = cluster.nodes[&SLOW_NODE].replication().clone();
+    let fetch_blobs = async {
+        for index in 0_u32.. {
+            let blob = Object::from_blob(index.to_le_bytes().repeat(100_000));
+            let location = Location { handle: blob.handle(), holders: [0][..].into() };
+            source.insert_cached(blob);
+            assert_eq!(reader.fetch_objects(vec![location], &Default::default()).await, [Ok(())]);
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    let run_and_wait = async {
+        run_job(&mut cluster, &lines).await;
+        sleep(Duration::from_secs(1)).await;
+    };
+    tokio::select! {
+        biased;
+        () = fetch_blobs => unreachable!("the job ends first"),
+        () = run_and_wait => {}
+    }
+    assert!(count_slow_executions(&cluster) > 0);
+    assert_eq!(list_outliers(&cluster), []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn disk_is_not_blamed_while_its_host_has_no_idle_time() {
+    let mut cluster = start_cluster().await;
+    cluster.get_disk(SLOW_NODE).set_sync_latency(Duration::from_millis(200));
+    for (is_saturated, expected) in [(true, &[][..]), (false, &[(SLOW_NODE, SlowResource::Disk)])] {
+        PROCESSOR.with(|processor| processor.set_starved(is_saturated));
+        for index in 0..50_u8 {
+            cluster.upload_scattered_blob("blob", vec![index, is_saturated.into()]).await;
+        }
+        assert_eq!(list_outliers(&cluster), expected);
+    }
+}

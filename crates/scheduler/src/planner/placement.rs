@@ -348,7 +348,13 @@ impl<S: PlanningState> Placement<'_, S> {
     /// Moves the cursor to the next worker with room for `step`, raising the quotas if none has.
     fn advance_cursor(&mut self, step: StepIndex) -> usize {
         let (cost_ns, worker_count) = (self.get_cost_ns(step), self.planner.workers.len());
+        // The cursor must pass an excluded worker, whose load would never grow.
+        let has_allowed_worker = (0..worker_count).any(|worker| self.is_allowed(step, worker));
         loop {
+            let is_candidate = |worker: &usize| match has_allowed_worker {
+                true => self.is_allowed(step, *worker),
+                false => !self.gatherers.contains(worker),
+            };
             let has_room = |worker: &usize| {
                 let load_ns = self.loads.totals[*worker];
                 load_ns == 0
@@ -356,9 +362,9 @@ impl<S: PlanningState> Placement<'_, S> {
             };
             let mut rotation =
                 (0..worker_count).map(|offset| (self.cursor + offset) % worker_count);
-            if let Some(worker) = rotation.find(|w| has_room(w) && !self.gatherers.contains(w)) {
+            if let Some(worker) = rotation.find(|w| has_room(w) && is_candidate(w)) {
                 self.cursor = worker;
-                return self.find_allowed_worker(step, worker);
+                return worker;
             }
             self.quota_per_slot += (cost_ns / self.get_slot_count(self.cursor) / 2).max(1);
         }

@@ -312,3 +312,37 @@ fn inputs_without_a_live_holder_are_spread_evenly_and_read_by_one_worker_each() 
     let nodes = Vec::from_iter(readers.iter().map(|steps| steps.map(|s| choices.get_node(s))));
     assert_eq!(nodes, [[0; 2], [1; 2], [2; 2], [3; 2]]);
 }
+
+/// Like the sampled checks of a job, which all avoid the compiler of their module.
+struct AvoidedNode([NodeIndex; 1]);
+
+impl PlanningState for AvoidedNode {
+    fn find_location(&self, _: ValueId) -> Option<&Location> {
+        None
+    }
+
+    fn list_excluded_nodes(&self, _: StepIndex) -> &[NodeIndex] {
+        &self.0
+    }
+}
+
+#[test]
+fn steps_that_all_avoid_one_node_are_spread_over_the_others() {
+    let mut scenario = Scenario::default();
+    let steps = Vec::from_iter((0..200).map(|_| scenario.add_step(&[])));
+    let (graph, _) = scenario.builder.finish();
+    let topology = Topology::new(&graph, &steps);
+    let planner = Planner {
+        graph: &graph,
+        topology: &topology,
+        state: &AvoidedNode([5]),
+        workers: &Vec::from_iter((0..20).map(|node| WorkerCapacity { node, slot_count: 1 })),
+        first_node: 0,
+        policy: Default::default(),
+        fast_nodes: &[],
+        max_gatherer_count: 0,
+    };
+    let mut counts = [0; 20];
+    planner.plan_steps(topology.order()).nodes.iter().for_each(|node| counts[*node as usize] += 1);
+    assert!(counts[5] == 0 && counts.iter().all(|count| *count <= 11), "{counts:?}");
+}

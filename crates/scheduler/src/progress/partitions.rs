@@ -49,6 +49,7 @@ impl Progress {
         self.boundary = Some(Box::new(Boundary::new(partition, epochs)));
         let Partition { imports, exports, shared_steps, plan, .. } = partition;
         imports.iter().for_each(|import| self.dependencies.steps.mark_import(import.step));
+        self.placement.dispatcher.use_partition_probe_interval();
         let placement = &mut self.placement.partition;
         let homes = plan.iter().map(|planned| planned.home);
         placement.home_range =

@@ -16,6 +16,8 @@ use std::{cmp::Reverse, time::Duration};
 /// A handover takes an advertisement, a request and its reply, and the result must come back.
 const ROUND_TRIPS_PER_HANDOVER: u32 = 2;
 const INITIAL_ROUND_TRIP: Duration = Duration::from_micros(300);
+/// With a grid, the first sample replaces that guess, up to this bound, since load may have delayed it.
+const MAX_FIRST_ROUND_TRIP: Duration = Duration::from_millis(3);
 /// A signal may be lost, its receiver restarted, or a remembered request out of date.
 const ADVERTISEMENT_LIFETIME: Duration = Duration::from_secs(2);
 /// The holders of the waiting steps' inputs change as the queue advances.
@@ -24,6 +26,10 @@ const MAX_ADVERTISEMENT_INTERVAL: Duration = Duration::from_millis(100);
 const REQUEST_TIMEOUT_ROUND_TRIPS: u32 = 16;
 /// A handover should last for this many round trips, so that asking costs little of a slot's time.
 const BATCH_ROUND_TRIPS: u32 = 32;
+/// Where messages are relayed, sending a shorter step and its values costs the busy worker about as much as executing it.
+const SHORT_STEP_ROUND_TRIPS: u32 = 8;
+/// So such a step moves only if it would wait this long (journal/where-the-time-goes.md).
+const SHORT_STEP_WAIT_ROUND_TRIPS: u32 = 384;
 const BATCH_GROWTH_FACTOR: u32 = 4;
 const MAX_BATCH_STEP_COUNT: u32 = 2048;
 /// The longest time for which an announced assignment keeps a worker from asking for steps.
@@ -44,7 +50,9 @@ struct Advertisement {
 
 pub(super) struct Balancer {
     peers: Vec<NodeIndex>,
+    has_grid: bool,
     round_trip: Duration,
+    has_measured_round_trip: bool,
     /// The time from which each node may be told again that steps wait here.
     quiet_until: BTreeMap<NodeIndex, Duration>,
     /// The nodes that believe it.
@@ -70,7 +78,9 @@ impl Default for Balancer {
     fn default() -> Self {
         Self {
             peers: Vec::new(),
+            has_grid: false,
             round_trip: INITIAL_ROUND_TRIP,
+            has_measured_round_trip: false,
             quiet_until: BTreeMap::new(),
             informed_nodes: BTreeSet::new(),
             had_movable_steps: false,
@@ -94,6 +104,16 @@ impl Balancer {
 
     pub fn get_handover_time(&self) -> Duration {
         ROUND_TRIPS_PER_HANDOVER * self.round_trip
+    }
+
+    /// The least wait for which a step is handed over, if the recent ones took `step_time`.
+    pub fn compute_short_step_wait(&self, step_time: Duration) -> Duration {
+        let is_short = !step_time.is_zero() && step_time < SHORT_STEP_ROUND_TRIPS * self.round_trip;
+        if is_short && self.has_grid {
+            SHORT_STEP_WAIT_ROUND_TRIPS * self.round_trip
+        } else {
+            Duration::ZERO
+        }
     }
 
     pub fn is_slow(&self, now: Duration) -> bool {
@@ -137,8 +157,8 @@ impl Balancer {
 
 impl<D: QueueData> Queue<D> {
     /// `peers` are the workers that are offered any step. Others are offered steps whose inputs they hold.
-    pub fn set_peers(&mut self, peers: Vec<NodeIndex>) {
-        self.balancer.peers = peers;
+    pub fn set_peers(&mut self, peers: Vec<NodeIndex>, has_grid: bool) {
+        (self.balancer.peers, self.balancer.has_grid) = (peers, has_grid);
         self.balancer.next_advertisement = self.shared.now;
     }
 
@@ -163,6 +183,11 @@ impl<D: QueueData> Queue<D> {
     /// Load only adds to a round trip, so the estimate falls quickly and rises slowly.
     pub fn record_round_trip(&mut self, sample: Duration) {
         let estimate = &mut self.balancer.round_trip;
+        if self.balancer.has_grid
+            && !std::mem::replace(&mut self.balancer.has_measured_round_trip, true)
+        {
+            *estimate = sample.min(MAX_FIRST_ROUND_TRIP);
+        }
         *estimate = match sample < *estimate {
             true => (*estimate + sample) / 2,
             false => *estimate + (sample - *estimate).min(*estimate) / 8,
@@ -260,10 +285,13 @@ impl<D: QueueData> Queue<D> {
     /// The least wait that is advertised. The request arrives a round trip later, when a step without
     /// a slot is worth a handover. A step with a slot usually has its inputs by then.
     fn get_advertised_wait(&self, free_slot_count: u32) -> Duration {
-        match self.shared.ready_count > free_slot_count {
+        let last_turn = self.shared.movable.last().filter(|_| self.shared.stragglers.is_empty());
+        let step_time = last_turn.map(|turn| self.runs[&turn.step_id.run].step_time);
+        let wait = match self.shared.ready_count > free_slot_count {
             true => self.balancer.get_handover_time() - self.balancer.round_trip,
             false => self.balancer.get_handover_time(),
-        }
+        };
+        wait.max(self.balancer.compute_short_step_wait(step_time.unwrap_or_default()))
     }
 
     fn advertise_steps(&mut self, free_slot_count: u32) {

@@ -278,6 +278,9 @@ impl<D: QueueData> Queue<D> {
             if has_data && !is_copy && missing_bytes > MIN_LISTED_SHARED_BYTES {
                 delay = delay.max(self.compute_min_wait(transfer_time, run.step_time));
             }
+            if !is_copy {
+                delay = delay.max(self.balancer.compute_short_step_wait(run.step_time));
+            }
             let shortfall = delay.saturating_sub(self.predict_wait(turn, index, free_slot_count));
             receiver.shortfall = receiver.shortfall.min(shortfall);
             if shortfall.is_zero() {

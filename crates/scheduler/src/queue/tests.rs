@@ -89,7 +89,7 @@ impl Worker {
             shared_input_limit_bytes,
         };
         let mut queue = Queue::new(options, 0);
-        queue.set_peers(vec![1 - local_node]);
+        queue.set_peers(vec![1 - local_node], false);
         Self { queue, free_slot_count: 1 }
     }
 
@@ -502,5 +502,21 @@ fn a_step_leaves_its_input_only_if_the_transfer_is_short_against_its_time_or_its
         };
         let (departure, _) = worker.queue.handle_step_request(1, &request, 0);
         assert_eq!(departure.map_or(0, |found| found.assignment.steps.len()), expected_count);
+    }
+}
+
+#[test]
+fn short_steps_are_offered_through_a_grid_only_behind_a_long_queue() {
+    for (has_grid, step_ms, step_count, is_offered) in
+        [(true, 5, 200, false), (true, 5, 300, true), (true, 50, 3, true), (false, 5, 3, true)]
+    {
+        let (mut busy, mut idle) = (Worker::new(0), Worker::new(1));
+        busy.free_slot_count = 0;
+        busy.queue.set_peers(vec![1], has_grid);
+        busy.queue.record_round_trip(Duration::from_millis(3));
+        busy.take_assignment(create_assignment(&vec![&[][..]; step_count], vec![]));
+        let task = busy.queue.start_step().unwrap();
+        busy.queue.add_execution_time(&task, Duration::from_millis(step_ms), Duration::ZERO);
+        assert_eq!(!busy.offer_steps(&mut idle, 0).is_empty(), is_offered, "{step_count} steps");
     }
 }

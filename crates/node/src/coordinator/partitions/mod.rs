@@ -13,7 +13,6 @@ mod registry;
 mod replacement;
 mod root;
 mod seals;
-mod totals;
 
 pub(super) use adoption::AdoptedOwners;
 pub(crate) use outcomes::PendingManifest;

@@ -110,6 +110,16 @@ impl PartitionPlacement {
 }
 
 impl Placement {
+    /// Those of `workers` that may have a copy of a value. An owner asks only its range and the workers
+    /// that it has heard of, since all owners would otherwise wait for the slowest node of the cluster.
+    pub fn list_possible_holders(&self, workers: &[WorkerCapacity]) -> Vec<WorkerCapacity> {
+        let range = &self.partition.home_range;
+        let may_hold = |WorkerCapacity { node, .. }: &WorkerCapacity| {
+            range.is_empty() || range.contains(node) || self.dispatcher.has_used_worker(*node)
+        };
+        workers.iter().copied().filter(|worker| self.plan_count > 0 && may_hold(worker)).collect()
+    }
+
     /// The workers on which an owner plans `steps` again, so that it keeps contacting few nodes: those
     /// of its range, and the holders of large inputs that are not shared. Returns `None` if the plan needs all `workers`.
     pub(super) fn select_nearby_workers(

@@ -142,7 +142,7 @@ impl Placement {
         let is_restoring = self.objects.update_restoration();
         let (Dependencies { graph, topology, steps: table, .. }, dispatcher) =
             (&*dependencies, &self.dispatcher);
-        let used_workers = if self.plan_count > 0 { &workers[..] } else { &[] };
+        let used_workers = &self.list_possible_holders(&workers);
         let run = ProbedRun { graph, topology, steps: table, dispatcher, workers: used_workers };
         if is_restoring || workers.is_empty() || self.probe.start_round(unprobed_steps, &run) {
             return;

@@ -415,6 +415,36 @@ fn only_the_steps_of_an_unready_home_leave_the_plan_of_the_root() {
 }
 
 #[test]
+fn owner_surveys_only_its_range_and_the_workers_that_it_has_used() {
+    let (mut run, _) = start_first_partition();
+    run.set_workers(create_workers(20));
+    run.update_plan();
+    run.request_contact(19);
+    let holders = run.placement.list_possible_holders(&create_workers(20));
+    let expected = run.placement.partition.home_range.clone().chain([19]);
+    assert_eq!(Vec::from_iter(holders.iter().map(|worker| worker.node)), Vec::from_iter(expected));
+    assert!(holders.len() < 15);
+}
+
+#[test]
+fn owner_probes_its_busy_workers_at_a_bounded_rate() {
+    let (mut run, _) = start_first_partition();
+    run.set_workers(create_workers(20));
+    run.update_plan();
+    let mut probe_count = 0;
+    for tick in 0..400 {
+        run.set_time(std::time::Duration::from_millis(10 * tick));
+        run.probe_workers();
+        while let Some((node, assignment)) = run.poll_assignment() {
+            probe_count += usize::from(assignment.steps.is_empty());
+            let status = crate::WorkerStatus { queued_count: 1, ..Default::default() };
+            run.handle_assignment_reply(node, Ok(status));
+        }
+    }
+    assert!((10..=4 * 40).contains(&probe_count), "{probe_count} probes in 4 s");
+}
+
+#[test]
 fn holders_of_a_shared_input_get_no_steps_of_another_range() {
     let (mut run, plan) = start_first_partition();
     for (index, hash) in (0..).zip(run.graph().objects().to_vec()) {
