@@ -441,7 +441,7 @@ fn owner_probes_its_busy_workers_at_a_bounded_rate() {
             run.handle_assignment_reply(node, Ok(status));
         }
     }
-    assert!((10..=4 * 40).contains(&probe_count), "{probe_count} probes in 4 s");
+    assert!((10..=100).contains(&probe_count), "{probe_count} probes in 4 s");
 }
 
 #[test]
