@@ -76,7 +76,7 @@ tell the two uses apart.
 | Publish when the `Delayed` is collected | A notebook keeps it. |
 | Compute at once | A template of terabytes is computed. |
 | Publish at once, and undo after a failure | A kill leaves the template. |
-| Publish at once, and withdraw it when computing starts (chosen) | A kill between the two calls leaves the template. So does a failure after another write has changed it. |
+| Publish at once, and withdraw it when computing starts (chosen) | A kill between the two calls needs [a watchdog](bugs/killed-deferred-write-leaves-template.md). A failure after another write has changed the template leaves it. |
 
 With two threads in each worker, xarray alone stalled for 30 s on its distributed NetCDF lock in 2 of 10 writes, and with one thread in 0 of 60.
 So the tests use one.

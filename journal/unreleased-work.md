@@ -28,7 +28,7 @@ compiled from the differences of the manual, the changelog and the journal, by r
 | bug | evidence |
 | --- | --- |
 | [An accepted job stays `running`](bugs/job-hangs-after-a-loss.md) after the loss of a minority, which violates P4. A fifth seed waives too much. | 4 of 42,500 seeds; cause not isolated |
-| [A damaged file as the third failure](open-bugs/damage-is-not-a-third-failure.md) charges a step twice, or leaves `wait` `unavailable`. | 2 of those seeds |
+| [A damaged file as the third failure](bugs/damage-is-not-a-third-failure.md) charges a step twice, or leaves `wait` `unavailable`. | 2 of those seeds |
 | Nodes that are starved of CPU time [exceed `--memory`](final-check.md#open) under overload. | 1,180 MiB of 1 GiB; cause not isolated |
 | A restart's CPU time [grows with the history](retained-history.md#the-restart). | 5.2 s after 30 nights, 30.9 s after 240 |
 | After the loss of many nodes, a job with awaits or tail calls can repeat many steps. | no test |

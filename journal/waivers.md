@@ -27,8 +27,7 @@ Refunds also covered two races, which now end before the settlement.
 A writer logs a holder that it bypassed before it reads the other claims. That is one entry for each node, not for each job. Of two
 concurrent jobs, one therefore sees either the other's claim or its entry.
 
-Open: a holder leaves that list only when it is marked down. In an old, small cluster the list may fill, and three simultaneous
-failures then waive as much as the first option. A confirmed handoff could remove a holder too. Earlier releases kept no list, so
+A holder first left that list only when it was marked down, so [the list filled](bugs/bypassed-holders-make-steps-free.md). Earlier releases kept no list, so
 their claims are assumed to have reached their holders.
 
 ## Lost claims
@@ -81,7 +80,7 @@ the job's budget and as a memo hit, and `usage` shows the sum. With fewer than t
 | Otherwise | a [search](../docs/replication.md#reads) proves that no node has a payment |
 | All three holders were once lost | it has no payment, and is in no key list from before the loss |
 
-The control log lists each holder that has missed a claim, until that node is next marked down and repaired.
+The control log lists each holder that has missed a claim, until that node is marked down and repaired, or the substitutes have handed its records off.
 
 Each payment has a *key list*, with 6 bytes for each key. A list of up to 4 KiB is in the control log. A larger one is stored as two objects
 with different holders, so it outlasts the loss of three disks. These objects are never removed, and count toward no tenant's quota.

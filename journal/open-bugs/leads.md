@@ -11,7 +11,8 @@ The independent tests saw these once, or found them by reading. Each needs a scr
 - A reader that follows a commit's link while the writer removes its directory may read a fill value.
 - A user's own `xarray.concat` may round coordinates.
 - xclim's `standardized_streamflow_index` once gave 8.21 instead of the local 7.42, possibly from an ill-conditioned fit. Of 1,560 random
-  expressions, 16 differed from xarray's, apparently by rounding, infinities or time units. They were not traced.
+  expressions, 16 differed from xarray's, apparently by rounding, infinities or time units. They were not traced. Another 1,500 chains
+  had one difference, [in `arccosh`](../bugs/arccosh-of-negative-number.md). A zero from `floor_divide` is always positive, and NumPy's may be negative.
 - A restart drops the test of a doubted node that is down. Its earlier results are still reviewed.
 - In a user's function, NaN becomes 0 as an integer, and so does a negative float as `uint8`. NumPy leaves both undefined.
 - After a rollback, a delayed deletion may take a later upload if the log has lost that deletion itself, or the uploaded tree's root
@@ -42,7 +43,6 @@ The independent tests saw these once, or found them by reading. Each needs a scr
 - The client of `e766293` reports `wait` against newer nodes as `unavailable`, instead of asking for an upgrade.
 - In a user's function, `np.concatenate` is not the `func` that `__array_function__` receives, so a duck array that compares them raises
   `TypeError`. `np.arange` as a class attribute binds `self`, and `np.ndarray.take` cannot be pickled.
-- After zarr-python sets a whole chunk of strings to `""`, opening the store is refused until its manifest is deleted.
 - The lowest seed needs `admin-token` at every start.
 - A release removes a stored description in its first pass. If its second pass, after a concurrent release, then fails, the repeated
   release lists nothing, and the shared objects stay readable until the sweep. A deletion has no second pass.
@@ -87,5 +87,4 @@ Each was seen at most once, or found by reading.
 - `JobSettings::from_spec` panics on settings of an unknown version, and the applier retries an undecodable entry indefinitely.
 - A recipient's delayed decline can undo a later share. A tree of borrowed entries may bypass the restriction on refs.
 - A backup's pages have no memory budget, a driver that alone cannot reach the bucket is never replaced, and `--take-over` fences before it verifies.
-- With lazy bins, `any`, `sum` and `count` give `float64`. `y = x = array.data; y += 1` leaves `x` unchanged. A GeoTIFF band's `_Unsigned` is ignored.
 - `diff --values` omits variables in memory, and reports equal values in other chunks as changed.

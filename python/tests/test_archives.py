@@ -181,6 +181,22 @@ def test_geotiff_agrees_with_rioxarray(tmp_path: Path, dtype: str, options: dict
         assert actual.band_data.rio.crs == expected.band_data.rio.crs
 
 
+@pytest.mark.parametrize("band", [0, 1])
+@pytest.mark.parametrize(("dtype", "unsigned"), [("int16", "true"), ("uint8", "false")])
+def test_geotiff_follows_its_unsigned_tag(
+    tmp_path: Path, dtype: str, unsigned: str, band: int
+) -> None:
+    import rasterio
+
+    profile = {"driver": "GTiff", "count": 1, "height": 2, "width": 2, "nodata": 7}
+    with rasterio.open(path := tmp_path / "scene.tif", "w", dtype=dtype, **profile) as image:
+        image.write(np.array([[[-2, 7], [1, -100]]]).astype(dtype))
+        image.update_tags(band, _Unsigned=unsigned)
+    for is_decoded in (True, False):
+        expected = xr.open_dataset(path, engine="rasterio", mask_and_scale=is_decoded)
+        assert_same_dataset(hashfold.open_dataset(path, mask_and_scale=is_decoded), expected)
+
+
 def test_lossy_geotiff_is_refused(tmp_path: Path) -> None:
     import rasterio
 

@@ -473,3 +473,70 @@ def test_second_computation_changes_nothing_during_the_commit_of_the_first(
         write.compute()
     xr.testing.assert_equal(load_store(path), SERIES + 1)
     assert list(tmp_path.iterdir()) == [path]
+
+
+CRASHING_PROGRAM = """
+import os, pickle, signal, sys, numpy, xarray
+from hashfold.arrays.output import hooks
+hooks.has_results = lambda _: True
+path = sys.argv[1]
+data = xarray.Dataset({"tas": ("x", numpy.full(4, 2.0)), "pr": ("x", numpy.full(4, 2.0))})
+data["pr"] = data.pr.chunk(2)
+def kill_program():
+    os.killpg(0, signal.SIGKILL)
+"""
+EARLIER = xr.Dataset({"tas": ("x", np.ones(4)), "pr": ("x", np.ones(4))})
+
+
+def run_crashing_program(path: Path, *statements: str) -> None:
+    """The watchdog inherits the output pipes, so this also waits for it."""
+    source = CRASHING_PROGRAM + "\n".join(statements)
+    command = [sys.executable, "-Wignore", "-c", source, str(path)]
+    process = subprocess.run(command, capture_output=True, check=False, start_new_session=True)
+    assert process.returncode in (0, -signal.SIGKILL) or b"ZeroDivisionError" in process.stderr
+
+
+@pytest.mark.parametrize("ending", ["kill_program()", "1 // 0"])
+@pytest.mark.parametrize(
+    "calls",
+    [
+        ["data.to_netcdf(path"],
+        ["data.to_zarr(path, mode='w'"],
+        ["data.to_zarr(path, append_dim='x'"],
+        ["data.to_zarr(path, mode='w'", "data.to_zarr(path, mode='a', group='night'"],
+        [
+            f"data.isel(x=[{i}, {i + 1}]).to_zarr(path, region=dict(x=slice({i}, {i + 2}))"
+            for i in (0, 2)
+        ],
+    ],
+    ids=["file", "store", "append", "groups", "regions"],
+)
+def test_crash_before_the_computation_keeps_earlier_output(
+    tmp_path: Path, calls: list[str], ending: str
+) -> None:
+    if "to_netcdf" in calls[0]:
+        EARLIER.to_netcdf(path := tmp_path / "output")
+    else:
+        EARLIER.to_zarr(path := tmp_path / "output", encoding={"pr": {"chunks": 2}})
+    files = read_files(path)
+    statements = (f"write_{index} = {call}, compute=False)" for index, call in enumerate(calls))
+    run_crashing_program(path, *statements, ending)
+    assert read_files(path) == files
+
+
+@pytest.mark.parametrize(
+    "ending",
+    [
+        "",
+        "del write; kill_program()",
+        "pickle.dumps(write); kill_program()",
+        "data[['tas']].to_zarr(path, mode='r+'); kill_program()",
+        "os.fork() or 1 // 0; os.wait()",
+    ],
+    ids=["normal exit", "dropped", "pickled", "in use", "crashed child"],
+)
+def test_final_template_can_be_filled_after_its_program(tmp_path: Path, ending: str) -> None:
+    EARLIER.isel(x=[0]).to_zarr(path := tmp_path / "output")
+    run_crashing_program(path, "write = data.to_zarr(path, mode='w', compute=False)", ending)
+    (EARLIER[["pr"]] + 1).to_zarr(path, region={"x": slice(4)})
+    xr.testing.assert_equal(load_store(path), EARLIER + 1)

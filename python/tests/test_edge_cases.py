@@ -94,6 +94,13 @@ def test_short_record_on_a_long_axis_is_fitted(tmp_path: Path, degree: int, coun
         lazy.polyfit("day", degree, rcond=0.5)
 
 
+@pytest.mark.parametrize("dtype", ["i4", "f4", "f8"])
+def test_arccosh_of_a_negative_number_is_nan(tmp_path: Path, dtype: str) -> None:
+    values = np.array([-12714196, -653417, -32768, -1, 0, 1, 32768], dtype)
+    actual: Any = np.arccosh(write_and_open(tmp_path / "data.nc", values))
+    np.testing.assert_allclose(actual.values, np.arccosh(values), rtol=1e-6, strict=True)
+
+
 def test_any_nonzero_boolean_byte_counts_as_one(tmp_path: Path) -> None:
     mask = np.array([0, 255, 2, 1], "uint8").view(bool)
     xr.Dataset({"mask": ("x", mask)}).to_zarr(tmp_path)
@@ -145,6 +152,23 @@ def test_edit_by_another_thread_during_the_job_is_kept(
     array.values[1] = 7
     assert array.to_numpy().tolist() == [5, 7, 1]
     assert all(values.tolist() == [5, 7, 1] for values in held_values)
+
+
+@pytest.mark.parametrize("dtype", ["f8", "c16"])
+def test_augmented_assignment_changes_each_reference(tmp_path: Path, dtype: str) -> None:
+    def update_array(array: xr.DataArray) -> list[Any]:
+        array = array.astype(dtype)
+        shallow_copy, deep_copy, derived = array.copy(deep=False), array.copy(), array + 0
+        alias = data = array.data
+        alias += 1
+        array *= 2
+        with pytest.raises(ValueError, match="shape"):
+            alias += np.ones((2, 3))
+        arrays = [array, shallow_copy, deep_copy, derived, xr.DataArray(data)]
+        return [item.values.tolist() for item in arrays]
+
+    array = xr.DataArray([1.0, 2, 3], dims="x")
+    assert update_array(open_copy(tmp_path, array)) == update_array(array)
 
 
 def test_values_stay_shared_after_item_assignment(tmp_path: Path) -> None:

@@ -4,6 +4,7 @@ import random
 from pathlib import Path
 from typing import Any
 
+import dask.array
 import flox.xarray
 import hashfold
 import numpy as np
@@ -283,3 +284,18 @@ def test_distinct_lazy_labels_keep_the_dtypes_of_xarray(name: str, items: list[A
     actual = reduce_groups(convert_to_lazy)
     with xr.set_options(**PLAIN_OPTIONS):
         np.testing.assert_array_equal(actual, reduce_groups(np.asarray), strict=True)
+
+
+@pytest.mark.parametrize("name", ["any", "count", "sum"])
+def test_lazy_bins_have_the_dtype_of_dask_bins(name: str) -> None:
+    """xarray cannot know that no bin is empty, so it leaves room for NaN."""
+
+    def reduce_bins(convert: Any) -> Any:
+        values, labels = (
+            xr.DataArray(convert(np.array(items)), dims="time", name="depth")
+            for items in ([1, 0, 2], [0.5, 1.5, 0.5])
+        )
+        return getattr(values.groupby_bins(labels, [0, 1, 2]), name)().values
+
+    actual, expected = reduce_bins(convert_to_lazy), reduce_bins(dask.array.from_array)
+    np.testing.assert_array_equal(actual, expected, strict=True)

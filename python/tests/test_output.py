@@ -19,6 +19,7 @@ import netCDF4
 import numpy as np
 import pytest
 import xarray as xr
+import zarr
 from hashfold import _native
 from hashfold.arrays.output import staged_files, zarr_output
 from hashfold.arrays.planning import planner
@@ -329,6 +330,16 @@ def test_lost_chunk_of_an_unmasked_variable_is_an_error(
     with pytest.raises(hashfold.UnsupportedFormatError, match="a manifest lists chunk"):
         hashfold.open_dataset(path, **options)
     hashfold.open_dataset(path, drop_variables=key.partition("/")[0], **options)
+
+
+@pytest.mark.parametrize("dtype", ["O", "U5", "T"])
+def test_chunk_that_another_program_fills_with_empty_strings_is_not_lost(
+    lazy: xr.Dataset, tmp_path: Path, dtype: str
+) -> None:
+    labeled = lazy.assign(remark=("x", np.array(["north", "south"], dtype)))
+    labeled.to_zarr(path := tmp_path / "output")
+    zarr.open_array(path / "remark")[:] = ""
+    assert hashfold.open_dataset(path).remark.values.tolist() == ["", ""]
 
 
 def test_replaced_store_keeps_no_earlier_bytes(lazy: xr.Dataset, store: str) -> None:

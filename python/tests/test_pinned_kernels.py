@@ -2,10 +2,12 @@
 
 `fixtures/kernels-1.json` holds what `describe_results` returned with the package of commit e766293,
 whose module is `fixtures/kernels-1.wasm`. `fixtures/kernels-4.json` is from commit 437c4ec, and
-`fixtures/kernels-5.json` from c489607. Never regenerate any of them with a later package.
+`fixtures/kernels-5.json` from c489607. The package of e766293 also wrote the graphs in
+`fixtures/kernels-1-graphs`. Never regenerate any of them with a later package.
 """
 
 import json
+import subprocess
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -17,6 +19,7 @@ import scipy.io
 import xarray as xr
 from hashfold import _native
 from hashfold.arrays.planning import kernels
+from hashfold.cluster import find_executable
 
 FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures"
 RESULTS: dict[str, Callable[[Any], Any]] = {
@@ -116,3 +119,34 @@ def test_pinning_earlier_kernels_names_their_package() -> None:
         with pytest.raises(hashfold.UnsupportedOperationError, match=f"pip install .*@{commit}"):
             hashfold.pin_kernels(hash.upper())
     assert kernels.get_pinned_hash() == hashfold.KERNELS_HASH
+
+
+@pytest.mark.parametrize(
+    ("name", "computation", "expected"),
+    [
+        # `(square + square).sum()` of `square = np.square(tas > 2)`, which was a boolean array.
+        ("square", "210f371dfadb2722713cbcbcf780a1e9e2ca41f93aef6c72213bffec61798538", np.int64(3)),
+        # `fit_trend` did not skip a missing label.
+        ("trend", "9363ff0a0acd2609694ccb2c2d4389e49ca1407b2e0644d481cb21b364f95fcd", np.nan),
+    ],
+)
+def test_graph_of_the_first_kernels_has_its_hash_result_and_price(
+    cluster: hashfold.LocalCluster, tmp_path: Path, name: str, computation: str, expected: Any
+) -> None:
+    """The expected values are those of a cluster of commit e766293."""
+
+    def run_command(*arguments: str | Path) -> str:
+        return subprocess.check_output([find_executable(), *arguments], text=True)
+
+    graph_path = FIXTURE_DIRECTORY / f"kernels-1-graphs/{name}.jsonl"
+    output = run_command("run", graph_path, "--json", "--cluster", cluster.directory)
+    answer, status = map(json.loads, output.splitlines())
+    expected_bytes = np.asarray(expected).tobytes()
+    assert (answer["computation"], status["price"]) == (computation, 2)
+    assert cluster.read_blobs([answer["result"]]) == [expected_bytes]
+    bundle_path, result_path = tmp_path / "bundle", tmp_path / "result"
+    run_command(
+        "export", computation, "--ancestry", "-o", bundle_path, "--cluster", cluster.directory
+    )
+    run_command("replay", bundle_path, "-o", result_path)
+    assert result_path.read_bytes() == expected_bytes

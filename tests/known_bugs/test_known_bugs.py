@@ -25,11 +25,10 @@ BUG_VERDICT = "verdict: bug shown"
 STRICT_SCRIPTS = {
     "awaited-step-is-not-shared",
     "budget-does-not-bound-work",
-    "empty-strings-make-store-unreadable",
     "endless-step-delays-other-tenant",
     "killed-deferred-write-leaves-template",
+    "missing-values-make-store-unreadable",
     "paid-descendant-keeps-unshared-step-free",
-    "recipient-evaluation-charges-owner",
 }
 # The variable with the path of a further build, without which a script is skipped.
 BINARY_VARIABLES = {

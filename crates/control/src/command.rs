@@ -227,6 +227,14 @@ pub enum Command {
         tenant: TenantId,
         version: u64,
     },
+    /// A survey that began after the entry `log_index` has found no record that awaits its handoff
+    /// to these bypassed holders.
+    ConfirmHandoffs {
+        log_index: u64,
+        nodes: Vec<NodeIndex>,
+    },
+    /// A node proposes this for itself. A damaged table counts as a lost disk until it is repaired.
+    RecordDamage(hashfold_model::DiskId),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

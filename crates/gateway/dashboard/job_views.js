@@ -28,9 +28,9 @@ function formatTime(timeMs) {
   return new Date(timeMs).toLocaleString();
 }
 
-function renderState({ state, is_released }) {
-  const text = is_released ? `${state}, released` : state;
-  return createElement("span", { class: JOB_SEVERITIES[state] ?? "executing" }, text);
+function renderState({ state, is_released }, isFaulted) {
+  const text = [state, isFaulted && "determinism fault", is_released && "released"].filter(Boolean).join(", ");
+  return createElement("span", { class: isFaulted ? "bad" : (JOB_SEVERITIES[state] ?? "executing") }, text);
 }
 
 function renderProgress(job) {
@@ -42,7 +42,7 @@ function renderProgress(job) {
   ];
 }
 
-export function renderJobs({ jobs, isFiltered, hasMoreUnfinished }, selectedId, showsTenants) {
+export function renderJobs({ jobs, isFiltered, hasMoreUnfinished }, selectedId, showsTenants, faultedIds) {
   if (jobs.length === 0) {
     return [createNote(isFiltered ? "No job matches." : "The tenant has no jobs.")];
   }
@@ -53,10 +53,10 @@ export function renderJobs({ jobs, isFiltered, hasMoreUnfinished }, selectedId, 
   const columns = [
     createTextColumn("Job", createLink),
     ...(showsTenants ? [createTextColumn("Tenant", (job) => job.tenant)] : []),
-    createTextColumn("Label", (job) => createElement("bdi", { class: "label", title: job.label ?? "" }, job.label ?? "")),
+    createTextColumn("Label", (job) => createElement("bdi", { class: "label" }, job.label ?? "")),
     ...(jobs.some((job) => job.priority !== "normal") ? [createTextColumn("Priority", (job) => job.priority)] : []),
     createTextColumn("Submitted", (job) => formatTime(job.submitted_at_ms)),
-    createTextColumn("State", renderState),
+    createTextColumn("State", (job) => renderState(job, faultedIds.has(job.job))),
     createTextColumn("Progress", renderProgress),
     createNumberColumn("Paid executions", "execution_count"),
     createNumberColumn("Credits", "price"),
@@ -90,7 +90,7 @@ export function renderJob({ job, message }) {
     ["Tenant", job.tenant],
     ["Priority", job.priority],
     ...(job.attachments ? [["Attachments", createElement("code", {}, job.attachments)]] : []),
-    ["State", renderState(job)],
+    ["State", renderState(job, job.failures?.some(({ status }) => status === "determinism_fault"))],
     ["Submitted", formatTime(job.submitted_at_ms)],
     ["Finished", job.finished_at_ms === null ? "not yet" : formatTime(job.finished_at_ms)],
     ["Progress", renderProgress(job)],

@@ -13,6 +13,7 @@ import { renderBill, renderFaults, renderNodes } from "./views.js";
 
 const JOB_INTERVAL_MS = 1000;
 const CLUSTER_INTERVAL_MS = 3000;
+const SEARCHED_JOB_COUNT = 100;
 const STALENESS_INTERVAL_MS = 250;
 
 const getElement = (id) => document.getElementById(id);
@@ -37,6 +38,8 @@ let canSeeHealth = true;
 let nodes = null;
 let tenants = [];
 let faultCount = 0;
+/** The outputs that each fault affects, as of `faultCount` faults. `faults` is null until they are found. */
+let faultSearch = null;
 let page = null;
 let details = {};
 let needsScroll = location.hash.length > 1;
@@ -56,9 +59,13 @@ function showNodes() {
   showSection("nodes", renderNodes(...nodes, isStale));
 }
 
+function listFaultedJobs() {
+  return new Set(faultSearch?.faults?.flatMap((fault) => fault.affected_outputs.map(({ job }) => job)));
+}
+
 function showJobs() {
   if (!hasToken()) return;
-  if (page) showSection("jobs", renderJobs(page, details.job?.job, tenants.length > 1));
+  if (page) showSection("jobs", renderJobs(page, details.job?.job, tenants.length > 1, listFaultedJobs()));
   getElement("newer").disabled = !jobList.hasNewerPage();
   getElement("older").disabled = !jobList.hasOlderPage();
   // The sections above the linked job move it until they have loaded.
@@ -109,11 +116,22 @@ async function refreshNodes() {
   showNodes();
 }
 
+/** It reads the jobs' graphs, so it runs in the background, and again only after a new fault or an error. */
+function searchFaultedJobs() {
+  if (faultSearch?.faultCount === faultCount) return;
+  const search = (faultSearch = { faultCount, faults: null });
+  fetchJson("faults", { limit: SEARCHED_JOB_COUNT }).then(
+    (faults) => (search.faults = faults),
+    () => (search.faultCount = null),
+  );
+}
+
 async function refreshFaultsAndBill() {
   // With `limit=0`, no job's graph is searched for affected outputs.
   const faults = await fetchJson("faults", { limit: 0 });
   faultCount = faults.length;
-  showSection("faults", renderFaults(faults));
+  searchFaultedJobs();
+  showSection("faults", renderFaults(faultSearch.faults ?? faults, SEARCHED_JOB_COUNT));
   tenants = await fetchJson("tenants");
   showSection("bill", renderBill(tenants, details.job));
   const createOption = (value, text) => createElement("option", { value, "data-key": value }, text);

@@ -87,15 +87,20 @@ export function renderNodes(cluster, reports, isStale = false) {
   ];
 }
 
-export function renderFaults(faults) {
+export function renderFaults(faults, searchedJobCount) {
   if (faults.length === 0) return [createNote("None.")];
   const createEvidence = ({ node, outcome }) =>
     createElement("div", {}, `node ${node}: `, createElement("code", {}, outcome));
+  const createJobLinks = ({ affected_outputs = [] }) =>
+    [...new Set(affected_outputs.map(({ job }) => job))].map((job) =>
+      createElement("div", {}, createElement("a", { href: `#${job}` }, createElement("code", {}, job))),
+    );
   const columns = [
     createTextColumn("Step", (fault) => createElement("code", { class: "bad" }, fault.computation)),
     createTextColumn("Evidence, not results", (fault) => fault.evidence.map(createEvidence)),
+    createTextColumn("Affected jobs", createJobLinks),
   ];
-  const note = createNote("“hashfold faults” lists the affected outputs.");
+  const note = createNote(`Your newest ${searchedJobCount} jobs are searched. “hashfold faults” searches all.`);
   return [...createTable(columns, faults, MAX_ROW_COUNT), note];
 }
 

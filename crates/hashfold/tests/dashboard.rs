@@ -476,3 +476,30 @@ fn refs_shares_and_a_comparison_are_shown() {
     browser.wait_for_text("#job", &jobs[0]);
     browser.wait_for_condition("scrollY > 0");
 }
+
+#[test]
+#[ignore = "needs chromedriver"]
+fn a_later_fault_names_its_job_and_marks_it_in_the_list() {
+    let (cluster, browser) = (Cluster::start(1), Browser::start());
+    GraphText::new().add_step("step", "echo 1", &[]).write_file(&cluster.workspace, "graph.jsonl");
+    let label = "long-label-".repeat(10);
+    let status =
+        cluster.expect_success(&["run", "graph.jsonl", "--label", &label]).get_last_record();
+    let job = get_text(&status, "job");
+    open_dashboard(&browser, &cluster, 0);
+    browser.wait_for_text("#faults", "None");
+    assert!(!browser.wait_for_text("#jobs", "succeeded").contains("fault"));
+    let script = "const label = document.querySelector('.label'); return label.scrollWidth <= label.clientWidth";
+    assert_eq!(browser.run_script(script), true, "the label is truncated");
+    // One node cannot disagree with another, so this route is a mock.
+    browser.run_script(&format!(
+        "const fetchFromNode = window.fetch;
+        window.fetch = async (url, options) => {{
+            if (!url.startsWith('v1/faults')) return fetchFromNode(url, options);
+            const affected_outputs = url.endsWith('limit=0') ? [] : [{{job: {job:?}}}];
+            return Response.json([{{computation: 'faulted', evidence: [], affected_outputs}}]);
+        }}"
+    ));
+    browser.wait_for_text("#faults a", job);
+    browser.wait_for_text("#jobs .bad", "succeeded, determinism fault");
+}

@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 pub enum ChangeId {
     /// The member was added or removed, or its liveness, role, disk or failure domain has changed.
     Placement(NodeIndex),
-    /// The disk was replaced, rolled back, or removed without a handoff.
+    /// The disk was replaced, rolled back or removed without a handoff, or has a damaged table.
     DiskLoss(NodeIndex),
     /// A failure domain that is not exempt may have all replicas of a record, because it was exempt or
     /// because an earlier release acknowledged the write.
@@ -147,7 +147,7 @@ impl Stability {
     }
 
     /// Records that the disk of `member` has lost the records that it may have had.
-    fn record_disk_loss(&mut self, view_version: u64, member: &Member) {
+    pub fn record_disk_loss(&mut self, view_version: u64, member: &Member) {
         let placement = self.find_change(ChangeId::Placement(member.index)).cloned();
         let ranges = match &placement {
             _ if member.role == MemberRole::Learner => return,

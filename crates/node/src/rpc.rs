@@ -311,6 +311,21 @@ pub struct ClaimResampledThunks {
 }
 define_rpc!(ClaimResampledThunks, 448, Vec<bool>);
 
+/// The reply means that the receiver has applied every cancellation, and so grants no further output
+/// of a cancelled job.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ApplyCancellations;
+define_rpc!(ApplyCancellations, 428, ());
+
+/// The receiver replies once it has reported the steps of `job` that it has finished so far.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct FlushReports {
+    pub job: JobId,
+    /// It has started, in every partition.
+    pub run: RunId,
+}
+define_rpc!(FlushReports, 429, ());
+
 #[derive(Serialize, Deserialize)]
 pub struct GetSpeed {
     pub measures_cpu: bool,

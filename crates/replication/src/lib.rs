@@ -30,9 +30,9 @@ pub use repair::{Availability, RepairTracker};
 pub use slow_nodes::SpeedMonitor;
 pub use transfer::{ObjectLoader, TransferMeter};
 pub use types::{
-    Effort, ExpectedBlob, FaultReporter, GrantedObject, Health, LocateError, Missing, PersistError,
-    PolicySource, QuotaError, ReadBarrier, ReplicationOptions, StoreError, Tombstones, Unavailable,
-    UploadContents, WriteBarrier,
+    DamageLog, Effort, ExpectedBlob, FaultReporter, GrantedObject, Health, LocateError, Missing,
+    PersistError, PolicySource, QuotaError, ReadBarrier, ReplicationOptions, StoreError,
+    Tombstones, Unavailable, UploadContents, WriteBarrier,
 };
 pub use write_gate::DrainMark;
 

@@ -29,6 +29,8 @@ pub struct ReplicationOptions {
     pub tombstones: Option<Arc<dyn Tombstones>>,
     /// `None` is safe only if the node is never removed.
     pub drain_mark: Option<Arc<dyn DrainMark>>,
+    /// With `None`, damage does not count among the failures that can lose a record.
+    pub damage_log: Option<Arc<dyn DamageLog>>,
     /// With `None`, no node is an outlier.
     pub speed_monitor: Option<Arc<dyn crate::SpeedMonitor>>,
 }
@@ -45,6 +47,7 @@ impl ReplicationOptions {
             storage_policy: None,
             tombstones: None,
             drain_mark: None,
+            damage_log: None,
             speed_monitor: None,
         }
     }
@@ -95,6 +98,11 @@ pub trait Tombstones: fmt::Debug + Send + Sync {
 /// The policy in the node's copy of the control log.
 pub trait PolicySource: fmt::Debug + Send + Sync {
     fn get_policy(&self) -> StoragePolicy;
+}
+
+pub trait DamageLog: fmt::Debug + Send + Sync {
+    /// Resolves to true once the control log counts this node's disk as lost.
+    fn record_damage(&self) -> BoxFuture<'_, bool>;
 }
 
 pub trait FaultReporter: Send + Sync {

@@ -106,6 +106,8 @@ pub struct RunContext {
     pub gatherers: NodeList,
     /// The price in credits at which the job stops.
     pub budget: Option<u64>,
+    /// The job's outputs count as paid, and so do the steps that they demand.
+    pub is_free: bool,
     /// Set if workers claim the keys that they execute.
     pub block_statements: Option<BlockStatements>,
     /// Set in a nested run.
@@ -164,6 +166,7 @@ impl RunContext {
             lazy_limits: None,
             gatherers: NodeList::new(),
             budget: None,
+            is_free: false,
             block_statements: None,
             payer: None,
             registered_awaits: Vec::new(),

@@ -71,6 +71,8 @@ pub struct Cluster {
     /// The nodes that a starting node is configured to contact.
     peers: Mutex<BTreeSet<NodeIndex>>,
     random: Mutex<Random>,
+    /// For each node, the last time at which a node's log had it among the bypassed holders.
+    bypass_times: Arc<Mutex<BTreeMap<NodeIndex, Instant>>>,
 }
 
 struct Machine {
@@ -170,6 +172,7 @@ impl Cluster {
             founding_permit: Arc::default(),
             machines: Mutex::default(),
             random: Mutex::new(random),
+            bypass_times: Arc::default(),
         }
     }
 
@@ -186,7 +189,11 @@ impl Cluster {
         let waived = Bill { execution_count: waived.execution_count, price: waived.price };
         let times = [entry.spec.submitted_at_ms, end.finished_at_ms];
         let view = node.control().subscribe_view().borrow().clone();
-        let bypassed_holders = node.control().get_bypassed_holders();
+        let times = times.map(|time| self.convert_timestamp(time));
+        let mut bypassed_holders = Arc::unwrap_or_clone(node.control().get_bypassed_holders());
+        for (holder, time) in &*self.bypass_times.lock() {
+            bypassed_holders.extend((*time + POLL_INTERVAL >= times[0]).then_some(holder));
+        }
         // After a change of the members, any key may have had other holders during the job.
         let members = view.members().iter().filter(|member| member.role == MemberRole::Voter);
         let has_first_ring = members.map(|member| member.index).eq(0..self.settings.founder_count)
@@ -195,7 +202,6 @@ impl Cluster {
             let holders = view.select_nodes(key.get_prefix(), REPLICA_COUNT, |_| true).into_iter();
             holders.filter(|holder| has_first_ring && !bypassed_holders.contains(holder)).collect()
         };
-        let times = times.map(|time| self.convert_timestamp(time));
         self.checker.check_waiver(job, waived, times, list_complete_holders);
         Ok(waived)
     }
@@ -316,6 +322,14 @@ impl Cluster {
         let shared_disk = Arc::new(disk.clone());
         match Node::start(options, shared_disk, transport, tasks.clone(), Arc::new(engine)).await {
             Ok(node) => {
+                let (control, bypass_times) = (node.control().clone(), self.bypass_times.clone());
+                tasks.spawn(async move {
+                    loop {
+                        let holders = control.get_bypassed_holders();
+                        bypass_times.lock().extend(holders.iter().map(|n| (*n, Instant::now())));
+                        sleep(POLL_INTERVAL).await;
+                    }
+                });
                 self.machines.lock().entry(index).and_modify(|m| m.process = Some(node));
             }
             Err(error) => {

@@ -47,11 +47,12 @@ fn allow_violation(seed: u64, promise: Promise) {
     println!("{outcome}: seed {seed}: {violations:?}");
 }
 
-/// See `journal/open-bugs/damage-is-not-a-third-failure.md`.
+/// On an earlier commit, these seeds showed `journal/bugs/damage-is-not-a-third-failure.md`.
 #[test]
-fn damaged_file_as_third_failure_may_violate_one_promise() {
-    allow_violation(72003345, Promise::Billing);
-    allow_violation(72017253, Promise::Completion);
+fn damaged_file_counts_as_a_third_failure() {
+    for seed in [72003345, 72017253] {
+        assert_no_violation(&[run_seed(seed, &Options::default())]);
+    }
 }
 
 /// On an earlier commit, these seeds showed `journal/bugs/job-hangs-after-a-loss.md`.

@@ -120,8 +120,19 @@ def delegate_to(function: Callable[..., Any]) -> Callable[..., Any]:
 
 
 def assign_result(ufunc: np.ufunc) -> Callable[..., Any]:
-    """An augmented assignment, which returns a new array of the old dtype."""
-    return lambda self, other: ufunc(self, other).astype(self.dtype, casting="same_kind")
+    """An augmented assignment. It changes the array itself, unless its `.values` are in use."""
+
+    def assign_in_place(array: "LazyArray", other: Any) -> Any:
+        result = ufunc(array, other).astype(array.dtype, casting="same_kind")
+        if type(result) is not type(array) or array.has_exported_values():
+            return result
+        if result.shape != array.shape:
+            raise ValueError(f"a result of shape {result.shape} cannot replace shape {array.shape}")
+        # A complex array has more state than its expression.
+        vars(array).update(vars(result))
+        return array
+
+    return assign_in_place
 
 
 class MaskedSelection:
@@ -170,6 +181,9 @@ class LazyArray(NDArrayOperatorsMixin):
         view = np.asarray(owner)
         copy_computation(owner.values, view)
         return view
+
+    def has_exported_values(self) -> bool:
+        return self.exported_values is not None and self.exported_values.get_owner() is not None
 
     def _replace_values(self, values: NDArray[Any]) -> None:
         # `requested_blocks` imports this module.
@@ -300,7 +314,7 @@ class LazyArray(NDArrayOperatorsMixin):
 
     def __setitem__(self, key: Any, value: Any) -> None:
         """As with Dask, it does not change the arrays that this one was derived from."""
-        if self.exported_values is not None and self.exported_values.get_owner() is not None:
+        if self.has_exported_values():
             refuse_operation("Assignment to an array whose .values are in use", "Assign to those. ")
         if isinstance(value, MaskedSelection) and value.mask is key:
             result: Any = np.where(key, value.array.astype(self.dtype), self)

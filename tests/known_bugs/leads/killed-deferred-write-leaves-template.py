@@ -1,4 +1,4 @@
-"""A kill between `to_zarr(compute=False)` and its computation leaves neither version (K3).
+"""A kill of a program and its watchdog after `to_zarr(compute=False)` leaves only the template.
 
 The control writes with `compute=True`, and is killed in its Dask task.
 """
@@ -22,6 +22,10 @@ warnings.simplefilter("ignore")
 
 
 def kill_process(*_):
+    """With its children, as a power loss or the end of a container would."""
+    for path in Path("/proc/self/task").glob("*/children"):
+        for child_id in path.read_text().split():
+            os.kill(int(child_id), signal.SIGKILL)
     os.kill(os.getpid(), signal.SIGKILL)
 
 
@@ -31,8 +35,9 @@ def write_store(directory, should_compute):
     dataset = hashfold.open_dataset(directory / "input.nc") + 1
     values = dask.array.full(4, 2.0, chunks=2).map_blocks(kill_process, meta=numpy.empty(0))
     dataset["pr"] = ("x", values)
-    dataset.to_zarr(directory / "out.zarr", mode="w", compute=should_compute)
+    write = dataset.to_zarr(directory / "out.zarr", mode="w", compute=should_compute)
     kill_process()
+    write.compute()
 
 
 def main(is_control):

@@ -6,6 +6,7 @@
 //! Each part is copied on write, so a clone is cheap and readers never wait for the applier.
 
 mod admission;
+mod bypassed_holders;
 mod capacities;
 mod drains;
 mod earlier_stability;
@@ -97,7 +98,7 @@ pub struct State {
     pub slow_nodes: Arc<hashfold_model::SlowNodes>,
     /// The sum of the refunds in entries of format 6 or later.
     pub refunded_price: u64,
-    /// The holders that may lack a claim. One that is marked down leaves, since it is then repaired.
+    /// The holders that may lack a claim. See `bypassed_holders.rs`.
     pub bypassed_holders: Arc<BTreeSet<NodeIndex>>,
     /// With its version. `None` until an operator sets one.
     pub storage_policy: Option<(u64, hashfold_model::StoragePolicy)>,
@@ -118,6 +119,8 @@ pub struct State {
     /// For each tenant, the last epoch whose removed objects an earlier release may have granted again
     /// without `AddRegrants`. `None` in an upgraded cluster until the first entry of format 7.
     pub unlogged_regrant_epochs: Option<Arc<BTreeMap<TenantId, u64>>>,
+    /// The bypassed holders that are about to leave that set, each with the entry that began this.
+    pub recovering_holders: Arc<BTreeMap<NodeIndex, u64>>,
 }
 
 /// The entry could not be applied on this node. Applying it again to the earlier state is safe.
@@ -203,7 +206,7 @@ impl State {
                 }
             }
             Payload::Liveness { down, up } => {
-                Arc::make_mut(&mut self.bypassed_holders).retain(|node| !down.contains(node));
+                self.remove_bypassed_holders(&down);
                 self.edit_membership().set_liveness(&down, &up)
             }
             Payload::Admit(applicants) => {
@@ -293,9 +296,11 @@ impl<'a, R: Records> Transaction<'a, R> {
             Command::Accept { job, coverage } => self.accept_job(job, coverage)?,
             Command::AcceptFinished { job, coverage } => self.accept_finished_job(job, coverage)?,
             Command::Settle(settlement) => self.settle_statements(settlement)?,
-            Command::RecordBypassedHolders(nodes) => {
-                Arc::make_mut(&mut self.state.bypassed_holders).extend(nodes)
+            Command::RecordBypassedHolders(nodes) => self.state.add_bypassed_holders(nodes),
+            Command::ConfirmHandoffs { log_index, nodes } => {
+                self.state.confirm_handoffs(log_index, nodes)
             }
+            Command::RecordDamage(disk) => self.state.record_damage(disk),
             Command::Refund(refund) => self.apply_refund(refund)?,
             Command::Cancel { job } => self.cancel_job(job)?,
             Command::RecordProgress { job, finished_step_count } => {

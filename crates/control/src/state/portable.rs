@@ -51,6 +51,7 @@ impl State {
             capacities: Arc::default(),
             slow_nodes: Arc::default(),
             bypassed_holders: Arc::default(),
+            recovering_holders: Arc::default(),
             restart_stamps: Arc::default(),
             ..self
         };

@@ -2,7 +2,7 @@
 
 use super::{CommandError, LossRegistry, Membership, State, Transaction};
 use crate::{Control, entry::Entry, record::Records};
-use hashfold_model::{ClusterView, HashRange, RepairConfirmation};
+use hashfold_model::{ClusterView, DiskId, HashRange, RepairConfirmation};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -35,6 +35,16 @@ impl State {
             (self.stability, self.earlier_stability) = (Some(Arc::new(stability)), None);
         }
         Ok(())
+    }
+
+    pub(super) fn record_damage(&mut self, disk: DiskId) {
+        let members = self.membership.list_members();
+        let member = members.iter().find(|member| (member.index, member.incarnation) == disk);
+        if let Some((member, stability)) = member.zip(self.stability.as_mut()) {
+            Arc::make_mut(stability).record_disk_loss(self.position.index, member);
+            // Nodes schedule the repairs of a new view.
+            self.edit_membership();
+        }
     }
 
     pub(super) fn record_member_changes(&mut self, previous: &Membership) {

@@ -11,9 +11,8 @@ use super::{CommandError, Transaction};
 use crate::record::{Record, Records, Value, derive_payment_key, derive_statement_key};
 use crate::{Attachment, Control, ControlError, ProvisionalPayment, Rejection};
 use bytes::Bytes;
-use hashfold_model::{Hash, JobId, NodeIndex, StatementId, TenantId};
+use hashfold_model::{Hash, JobId, StatementId, TenantId};
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeSet, sync::Arc};
 
 /// A statement without a state is open. The first state is final.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -134,11 +133,6 @@ impl<R: Records> Transaction<'_, R> {
 }
 
 impl Control {
-    /// The nodes whose lack of a claim proves nothing by itself.
-    pub fn get_bypassed_holders(&self) -> Arc<BTreeSet<NodeIndex>> {
-        self.shared.state.borrow().bypassed_holders.clone()
-    }
-
     /// The payments of `job` that this node has applied, oldest first.
     pub fn list_payments(&self, job: JobId) -> Result<Vec<Payment>, ControlError> {
         self.list_payments_through(job, u64::MAX)

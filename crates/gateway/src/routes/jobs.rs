@@ -515,7 +515,7 @@ async fn get_job_summary(
     let (mut outputs, mut usage, mut failure_kinds) = Default::default();
     let mut step_failure = status.step_failure.clone();
     if status.finished_at_ms.is_some() {
-        let report = gateway.node.jobs.wait_for_report(tenant, stored_id).await;
+        let report = gateway.node.jobs.poll_report(tenant, stored_id).await;
         node::JobReport { outputs, usage, failure_kinds, step_failure, .. } =
             report.map_err(convert_error(job))?;
     }

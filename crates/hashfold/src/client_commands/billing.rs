@@ -3,7 +3,7 @@
 use super::{Context, jobs::GraphArguments};
 use crate::{graph_source::GraphSource, output::format_dated_status};
 use hashfold_client::api::{
-    Estimate, JobQuery, JobStatus, JobUsage, ProcedureUsage, TenantUsage, UsagePeriod,
+    Estimate, JobQuery, JobStatus, JobUsage, ProcedureUsage, TenantUsage, UsagePeriod, WaivedUsage,
 };
 use indicatif::HumanBytes;
 use serde_json::json;
@@ -50,7 +50,10 @@ fn format_usage(usage: &JobUsage) -> String {
             item.price,
         )
     });
-    format_dated_status(&usage.status) + &lines.collect::<String>()
+    let waiver = usage.waived.map(|WaivedUsage { execution_count, price }| {
+        format!("\n  waived: {execution_count} executions, {price} credits")
+    });
+    format_dated_status(&usage.status) + &lines.chain(waiver).collect::<String>()
 }
 
 impl Context {
@@ -72,7 +75,11 @@ impl Context {
         usage.iter().try_for_each(|job| self.output.write_record(job, || format_usage(job)))?;
         if !is_json {
             let price: u64 = usage.iter().map(|job| job.status.price).sum();
-            writeln!(self.output, "total: {} jobs, {price} credits", usage.len())?;
+            let waiver = match usage.iter().filter_map(|job| Some(job.waived?.price)).sum::<u64>() {
+                0 => String::new(),
+                price => format!(", and {price} waived"),
+            };
+            writeln!(self.output, "total: {} jobs, {price} credits{waiver}", usage.len())?;
         }
         Ok(())
     }
@@ -144,5 +151,23 @@ impl Context {
                 HumanBytes(upload_bytes)
             )
         })?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn usage_shows_the_waived_sum() {
+        let usage = json!({
+            "job": "0".repeat(32), "state": "succeeded", "is_accepted": true, "step_count": 9,
+            "finished_step_count": 9, "execution_count": 7, "memo_hit_count": 2,
+            "transferred_bytes": 0, "price": 7, "is_price_provisional": false, "coordinator": 0,
+            "submitted_at_ms": 0, "is_released": false, "tenant": "a", "priority": "normal",
+            "procedures": [], "waived": {"execution_count": 2, "price": 5},
+        });
+        let text = format_usage(&serde_json::from_value(usage).unwrap());
+        assert!(text.ends_with("\n  waived: 2 executions, 5 credits"), "{text}");
     }
 }

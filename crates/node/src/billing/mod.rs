@@ -187,15 +187,22 @@ impl Billing {
 
     /// Keeps other jobs from taking the answer of a holder that lacks a claim as complete.
     async fn record_bypassed_holders(&self, written: &WrittenRecords) {
-        loop {
-            let (recorded, view) = (self.control.get_bypassed_holders(), self.get_view());
-            let nodes = written.bypassed_holders.difference(&recorded).copied();
-            let nodes = Vec::from_iter(nodes.filter(|node| view.is_up(*node)));
-            if nodes.is_empty()
-                || self.control.propose(Command::RecordBypassedHolders(nodes)).await.is_ok()
-            {
-                return;
+        let list_live_holders = || {
+            let view = self.get_view();
+            Vec::from_iter(written.bypassed_holders.iter().copied().filter(|n| view.is_up(*n)))
+        };
+        let record_holders = async || {
+            self.control.wait_for_read_barrier().await?;
+            let mut nodes = list_live_holders();
+            nodes.retain(|node| !self.control.is_bypass_recorded(*node));
+            match nodes.is_empty() {
+                true => Ok(()),
+                false => {
+                    self.control.propose(Command::RecordBypassedHolders(nodes)).await.map(drop)
+                }
             }
+        };
+        while !list_live_holders().is_empty() && record_holders().await.is_err() {
             tokio::time::sleep(RETRY_DELAY).await;
         }
     }

@@ -1,6 +1,7 @@
 //! Drives a run's [`Progress`]: ships assignments, takes reports, and writes what has settled.
 
 mod arbitration;
+mod cancellation;
 mod channels;
 mod costly_values;
 mod culprits;
@@ -130,6 +131,7 @@ impl Coordinator {
             executes_twice: options.execute_twice,
             thunk_holders: [self.index][..].into(),
             budget: options.budget,
+            is_free: options.is_free,
             priority: options.priority,
             window_step_count: self.options.scale().window_step_count,
             suspects: self.get_faults().suspects().to_vec(),

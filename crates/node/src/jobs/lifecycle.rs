@@ -464,6 +464,7 @@ impl Jobs {
         driver: &mut RunDriver,
         observer: &mut ProgressObserver<'_>,
     ) {
+        driver.collect_reports().await;
         let sample = self.coordinator.create_sample_command(&driver.progress);
         let flush_claims = async |driver: &mut RunDriver| match driver.progress.is_root() {
             true => _ = driver.seal_partitions(false).await,

@@ -5,9 +5,9 @@
 
 use super::{Jobs, StepScope};
 use crate::storage::Description;
-use crate::types::{JobError, list_needed_objects};
+use crate::types::{JobError, JobSettings, list_needed_objects};
 use futures::{StreamExt, stream};
-use hashfold_control::{JobEntry, Lookup};
+use hashfold_control::{EndState, JobEntry, Lookup};
 use hashfold_model::{Graph, Hash, JobId, Origin, StepIndex, StepRecord, TenantId};
 use hashfold_replication::LocateError;
 use hashfold_scheduler::mark_ancestors;
@@ -24,6 +24,12 @@ pub(super) struct Candidate {
     pub step: StepIndex,
     /// Whether the tenant still has every stored object that the step depends on.
     has_inputs: bool,
+}
+
+/// An evaluation has only the steps of its parent.
+fn may_lack_origins(entry: &JobEntry) -> bool {
+    entry.end.as_ref().is_none_or(|end| end.state == EndState::Cancelled)
+        && !JobSettings::from_entry(entry).options.is_evaluation
 }
 
 impl Jobs {
@@ -54,6 +60,10 @@ impl Jobs {
                     publication[0] != Lookup::NotFound || self.storage.has_live_packs(entry)
                 };
                 return self.search_jobs(tenant, computation, is_searched).await.or(Err(error));
+            }
+            // Only a job that runs to its end records the origins of the steps that it did not execute.
+            Err(JobError::NotFound) => {
+                return self.search_jobs(tenant, computation, may_lack_origins).await;
             }
             result => result?,
         };

@@ -148,6 +148,8 @@ impl Jobs {
         for (step, publication) in outputs.into_iter().zip(publications) {
             if let Lookup::Found(outcome) = publication {
                 progress.apply_publication(step, outcome);
+            } else if progress.context().is_free {
+                progress.apply_payment(step);
             }
         }
         (0..)

@@ -7,16 +7,27 @@ use crate::types::{
     Answer, AnswerStatus, FAULT_MESSAGE, JobError, JobReport, JobStatus, LiveStatus, StoredReport,
     Timeline, append_diagnostic,
 };
-use hashfold_control::{Command, EndState, JobEntry, Lookup};
+use hashfold_control::{Command, ControlError, EndState, JobEntry, Lookup};
 use hashfold_model::{Graph, Hash, JobId, Outcome, TenantId};
 use hashfold_replication::Effort;
 use std::{sync::Arc, time::Duration};
 
 /// The review continues, and the client's retry joins it.
 const REVIEW_TIMEOUT: Duration = Duration::from_secs(10);
+/// The dashboard takes a node that is silent for 3 s for a paused one.
+const SUMMARY_REVIEW_TIMEOUT: Duration = Duration::from_secs(1);
 const STATUS_TIMEOUT: Duration = Duration::from_millis(500);
 /// A new coordinator has not heard the earlier requests.
 const ACCEPTANCE_REQUEST_INTERVAL: Duration = Duration::from_millis(200);
+
+async fn wait_for_review(
+    reviewing: impl Future<Output = Result<(), ControlError>>,
+    timeout: Duration,
+) -> Result<(), JobError> {
+    let message = "the results are being reviewed after a determinism fault";
+    let result = tokio::time::timeout(timeout, reviewing).await;
+    Ok(result.map_err(|_| JobError::Unavailable(message.into()))??)
+}
 
 impl Jobs {
     async fn query_coordinator(
@@ -95,6 +106,21 @@ impl Jobs {
         tenant: TenantId,
         job: JobId,
     ) -> Result<JobReport, JobError> {
+        self.load_reviewed_report(tenant, job, Duration::MAX).await
+    }
+
+    /// [`Self::wait_for_report`], but `Unavailable` while the job's results are being reviewed.
+    pub async fn poll_report(&self, tenant: TenantId, job: JobId) -> Result<JobReport, JobError> {
+        self.control.wait_for_read_barrier().await?;
+        self.load_reviewed_report(tenant, job, SUMMARY_REVIEW_TIMEOUT).await
+    }
+
+    async fn load_reviewed_report(
+        &self,
+        tenant: TenantId,
+        job: JobId,
+        review_timeout: Duration,
+    ) -> Result<JobReport, JobError> {
         let mut had_ended = true;
         let has_ended = |entry: &JobEntry| {
             had_ended &= entry.end.is_some();
@@ -122,9 +148,13 @@ impl Jobs {
             precedes_disclosures,
             ..
         } = stored?;
-        self.reviewer
-            .apply_invalidations(tenant, Some(job), &mut outputs, precedes_disclosures)
-            .await?;
+        let reviewing = self.reviewer.apply_invalidations(
+            tenant,
+            Some(job),
+            &mut outputs,
+            precedes_disclosures,
+        );
+        wait_for_review(reviewing, review_timeout).await?;
         let usage = self.complete_usage(&entry, usage)?;
         Ok(JobReport {
             status: JobStatus::from_entry(&entry),
@@ -218,9 +248,7 @@ impl Jobs {
         };
         let mut answers: Vec<Answer> = keys.iter().zip(lookups).map(create_answer).collect();
         let reviewing = self.reviewer.apply_invalidations(tenant, None, &mut answers, false);
-        tokio::time::timeout(REVIEW_TIMEOUT, reviewing).await.map_err(|_| {
-            JobError::Unavailable("the results are being reviewed after a determinism fault".into())
-        })??;
+        wait_for_review(reviewing, REVIEW_TIMEOUT).await?;
         Ok(answers)
     }
 }

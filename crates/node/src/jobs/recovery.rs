@@ -11,7 +11,7 @@ use crate::types::{
     AnswerStatus, JobError, JobSettings, StoredReport, list_outputs, list_stored_objects,
 };
 use hashfold_control::{EndState, JobEntry};
-use hashfold_model::{Answer, Coverage, Graph, Hash, Map, Set, TenantId};
+use hashfold_model::{Answer, Coverage, Graph, Hash, Map, Member, REPLICA_COUNT, Set, TenantId};
 use std::time::Duration;
 use tokio::time::timeout;
 
@@ -42,7 +42,13 @@ impl Jobs {
                 let hashes = Vec::from_iter(iterate_values(report).map(|(_, hash)| hash));
                 !self.replication.are_closures_readable(tenant, &hashes).await
             }
-            // A rebuilt report lacks the timeline, so an unreachable one is left to the client's retry.
+            // A rebuilt report lacks the timeline, so one that a live node should have is left to the
+            // client's retry. With two nodes down, a damaged copy is the third failure.
+            Err(JobError::Unavailable(_)) => {
+                let view = self.get_view();
+                let is_down = |node: &Member| !node.is_up || !self.is_reachable(&view, node.index);
+                view.members().iter().filter(|member| is_down(member)).count() >= REPLICA_COUNT - 1
+            }
             Err(error) => matches!(error, JobError::Lost(_)),
         }
     }
@@ -156,13 +162,13 @@ impl Jobs {
     ) -> Result<Vec<Answer>, JobError> {
         let tenant = entry.spec.tenant;
         let answers =
-            self.run_evaluation_job(tenant, entry.id, graph, None, &seed).await?.0.outputs;
+            self.run_evaluation_job(tenant.into(), entry.id, graph, None, &seed).await?.0.outputs;
         if answers.iter().any(|answer| matches!(answer.status, AnswerStatus::Failed(_))) {
             let inputs = Vec::from_iter(list_stored_objects(graph).map(|(_, hash)| hash));
             if self.replication.are_closures_readable(tenant, &inputs).await {
                 seed.push(1);
                 return Ok(self
-                    .run_evaluation_job(tenant, entry.id, graph, None, &seed)
+                    .run_evaluation_job(tenant.into(), entry.id, graph, None, &seed)
                     .await?
                     .0
                     .outputs);

@@ -8,8 +8,14 @@ use hashfold_model::{Hash, JobId, TenantId};
 #[derive(Clone, Copy, Debug)]
 pub struct StepScope {
     pub tenant: TenantId,
-    /// The only job whose description may be read. Without it, any of the tenant's.
+    /// The shared job whose description a recipient may read. Without it, any of the tenant's.
     pub job: Option<JobId>,
+}
+
+impl StepScope {
+    pub(super) fn is_shared(&self) -> bool {
+        self.job.is_some()
+    }
 }
 
 impl From<TenantId> for StepScope {

@@ -9,9 +9,7 @@ use crate::types::{
     describe_step_error,
 };
 use hashfold_control::{ControlError, Lookup};
-use hashfold_model::{
-    Edge, Graph, GraphBuilder, Hash, JobId, Kind, Label, Map, StepIndex, TenantId,
-};
+use hashfold_model::{Edge, Graph, GraphBuilder, Hash, JobId, Kind, Label, Map, StepIndex};
 use hashfold_scheduler::{CheckPurpose, Progress, RunContext, StepResolution, mark_ancestors};
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -31,7 +29,7 @@ impl Jobs {
 
     async fn run_ancestry(
         &self,
-        scope @ StepScope { tenant, .. }: StepScope,
+        scope: StepScope,
         computation: Hash,
     ) -> Result<(Answer, Arc<Graph>, JobId), JobError> {
         let Candidate { job: parent, graph, step, .. } =
@@ -39,7 +37,7 @@ impl Jobs {
         let ancestry =
             Arc::new(self.run_in_place(graph.step_count(), || extract_ancestry(&graph, step)));
         let (mut answers, job) =
-            self.evaluate_within_limit(tenant, parent, &ancestry, &[computation]).await?;
+            self.evaluate_within_limit(scope, parent, &ancestry, &[computation]).await?;
         Ok((Answer { name: None, ..answers.swap_remove(0) }, ancestry, job))
     }
 
@@ -47,7 +45,7 @@ impl Jobs {
     /// Steps that the tenant has paid for need no credits, so they are evaluated at the limit too.
     async fn evaluate_within_limit(
         &self,
-        tenant: TenantId,
+        scope @ StepScope { tenant, .. }: StepScope,
         parent: JobId,
         graph: &Graph,
         computations: &[Hash],
@@ -55,13 +53,14 @@ impl Jobs {
         let get_balance = || self.control.get_monthly_balance(tenant, self.read_clock_ms());
         // What a published step demands is free.
         let needs_budget = get_balance().limit.is_some()
+            && !scope.is_shared()
             && self
                 .control
                 .lookup_publications(tenant, computations)
                 .await?
                 .contains(&Lookup::NotFound);
         let evaluate = async |budget| {
-            self.run_evaluation_job(tenant, parent, graph, budget, &self.create_job_seed()).await
+            self.run_evaluation_job(scope, parent, graph, budget, &self.create_job_seed()).await
         };
         let (mut report, mut job) = evaluate(needs_budget.then_some(0)).await?;
         if report.failure_kinds.values().any(|kind| *kind == FailureKind::BudgetExhausted) {
@@ -75,7 +74,7 @@ impl Jobs {
     /// `budget` is what the tenant's monthly limit leaves for it.
     pub(super) async fn run_evaluation_job(
         &self,
-        tenant: TenantId,
+        scope @ StepScope { tenant, .. }: StepScope,
         parent: JobId,
         graph: &Graph,
         budget: Option<u64>,
@@ -87,6 +86,7 @@ impl Jobs {
             parent: Some(parent),
             budget,
             has_monthly_budget: budget.is_some(),
+            is_free: scope.is_shared(),
             ..JobOptions::default()
         };
         self.submit_job(tenant, job, graph.encode().into(), options).await?;
@@ -120,7 +120,7 @@ impl Jobs {
             return Ok(answers);
         }
         let parent = self.locate_step(scope, keys[0]).await?.job;
-        Ok(self.evaluate_within_limit(tenant, parent, &graph.with_outputs(steps), &keys).await?.0)
+        Ok(self.evaluate_within_limit(scope, parent, &graph.with_outputs(steps), &keys).await?.0)
     }
 
     /// Executes the step, or every step that it depends on too, again on other nodes.

@@ -1,5 +1,6 @@
 //! What an operator must know before stopping a node: the health of all nodes, and what is lost.
 
+mod bypassed_holders;
 mod confirmation;
 mod drains;
 mod health;
@@ -33,6 +34,7 @@ impl Maintenance {
         services.tasks.spawn(maintenance.clone().announce_drains());
         services.tasks.spawn(maintenance.clone().mark_repaired_members());
         services.tasks.spawn(maintenance.clone().run_confirmations());
+        services.tasks.spawn(maintenance.clone().run_handoff_surveys());
         maintenance
     }
 }

@@ -3,7 +3,7 @@
 use futures::future::BoxFuture;
 use hashfold_control::{Command, Control, MembershipCommand};
 use hashfold_model::{DiskId, Hash, NodeIndex, StoragePolicy, TenantId};
-use hashfold_replication::{DrainMark, PolicySource, Tombstones, Unavailable};
+use hashfold_replication::{DamageLog, DrainMark, PolicySource, Tombstones, Unavailable};
 use std::fmt;
 
 pub(crate) struct LoggedDrainMark {
@@ -63,5 +63,26 @@ impl Tombstones for LoggedTombstones {
 
     fn read_tombstone(&self, tenant: TenantId, hash: Hash) -> Result<u64, Unavailable> {
         self.0.read_tombstone(tenant, hash).map_err(|_| Unavailable)
+    }
+}
+
+pub(crate) struct LoggedDamage {
+    pub control: Control,
+    pub index: NodeIndex,
+}
+
+impl fmt::Debug for LoggedDamage {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("LoggedDamage")
+    }
+}
+
+impl DamageLog for LoggedDamage {
+    fn record_damage(&self) -> BoxFuture<'_, bool> {
+        Box::pin(async {
+            self.control.wait_until_ready().await;
+            let disk = (self.index, self.control.get_status().incarnation);
+            self.control.propose(Command::RecordDamage(disk)).await.is_ok()
+        })
     }
 }

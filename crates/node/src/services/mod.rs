@@ -41,7 +41,7 @@ use hashfold_replication::{
 };
 use hashfold_store::{Disk, MeteredDisk, ObjectStore, ObjectStoreOptions};
 use hashfold_transport::{Tasks, Transport, watch};
-use logged_state::{LoggedDrainMark, LoggedPolicy, LoggedTombstones};
+use logged_state::{LoggedDamage, LoggedDrainMark, LoggedPolicy, LoggedTombstones};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use tokio::{runtime, time::Instant};
@@ -119,6 +119,7 @@ impl Services {
                 storage_policy: Some(Arc::new(LoggedPolicy(control.clone()))),
                 tombstones,
                 drain_mark,
+                damage_log: Some(Arc::new(LoggedDamage { control: control.clone(), index })),
                 speed_monitor: Some(speed.clone()),
                 ..options.replication.clone()
             },

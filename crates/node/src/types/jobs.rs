@@ -115,6 +115,8 @@ pub struct JobOptions {
     pub has_shared_steps: bool,
     /// Set only by the node. `budget` is what the tenant's monthly limit left for the job.
     pub has_monthly_budget: bool,
+    /// Set only by the node. The job evaluates shared steps for a recipient, so its tenant pays nothing.
+    pub is_free: bool,
 }
 
 impl JobOptions {

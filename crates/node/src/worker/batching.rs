@@ -7,6 +7,7 @@
 //!
 //! Only logs can make a step's record large. While too many are unrecorded, no further step starts.
 
+use super::cancellation::ReportGuard;
 use super::recording::CompletedStep;
 use super::{State, Worker, WorkerRun};
 use crate::services::WritePacer;
@@ -86,24 +87,27 @@ impl Worker {
             }
             let worker = self.clone();
             self.tasks.spawn(async move {
-                let reports = worker.record_and_release_logs(completed, None).await;
+                let (reports, guards) = worker.record_and_release_logs(completed, None).await;
                 drop(permit);
-                worker.start_reports(reports);
+                worker.start_reports(reports, guards);
             });
         }
     }
 
     async fn record_and_release_logs(
         &self,
-        steps: Vec<CompletedStep>,
+        mut steps: Vec<CompletedStep>,
         provisional_run: Option<&WorkerRun>,
-    ) -> Vec<(RunId, StepReport)> {
+    ) -> (Vec<(RunId, StepReport)>, BTreeMap<RunId, ReportGuard>) {
+        let mut guards = BTreeMap::new();
+        guards
+            .extend(steps.iter_mut().filter_map(|s| Some((s.step_id.run, s.report_guard.take()?))));
         let log_bytes: u64 = steps.iter().map(CompletedStep::measure_logs).sum();
         let reports = self.record_batch(steps, provisional_run).await;
         if log_bytes > 0 {
             self.update_worker(|state| state.unrecorded_logs.size_bytes -= log_bytes);
         }
-        reports
+        (reports, guards)
     }
 
     async fn wait_for_batch(&self) {
@@ -143,7 +147,8 @@ impl Worker {
         for (run, steps) in batches.into_values() {
             let worker = self.clone();
             self.tasks.spawn(async move {
-                worker.start_reports(worker.record_and_release_logs(steps, Some(&run)).await);
+                let (reports, guards) = worker.record_and_release_logs(steps, Some(&run)).await;
+                worker.start_reports(reports, guards);
             });
         }
     }

@@ -205,9 +205,14 @@ impl Continuation {
         (self.usage, self.fetch_count, self.min_relocation_bytes) = (Usage::default(), 0, 0);
     }
 
+    /// A step has no limits once it is known to have an outcome, and executing it again is free.
+    fn spends_budget(&self, task: &Task) -> bool {
+        task.mode == ExecutionMode::First && !self.limits.is_unbounded()
+    }
+
     /// The fuel with which the current reduction alone would take the job beyond its budget.
     fn compute_affordable_fuel(&self, task: &Task) -> u64 {
-        let budget = task.run.context.budget.filter(|_| task.mode == ExecutionMode::First);
+        let budget = task.run.context.budget.filter(|_| self.spends_budget(task));
         budget.map_or(u64::MAX, |budget| {
             budget.saturating_sub(self.tail_call_price).saturating_mul(FUEL_PER_CREDIT)
         })
@@ -219,7 +224,7 @@ impl State {
         let step_id = task.step_id;
         tracing::debug!(?step_id, ?stop, "a step stopped without an outcome");
         let price = continuation.tail_call_price + continuation.usage.compute_price();
-        let aborted_price = if task.mode == ExecutionMode::First { price } else { 0 };
+        let aborted_price = if continuation.spends_budget(task) { price } else { 0 };
         let spending = Spending { charges: continuation.charges, aborted_price };
         let result = match stop {
             Stop::Missing(object) => return self.queue.block_step(step_id, object),

@@ -2,6 +2,7 @@
 
 mod await_registry;
 mod batching;
+mod cancellation;
 mod capacity;
 mod chunk_reader;
 mod compilation;
@@ -339,6 +340,7 @@ impl Worker {
         self.register(|worker, _, request| worker.serve_precompilation(request));
         self.register(|worker, _, request| worker.serve_module_loading(request));
         self.register_await_handlers();
+        self.register_cancellation_handlers();
         self.tasks.spawn(self.clone().poll_periodically());
         self.tasks.spawn(self.clone().record_completed_steps());
         self.tasks.spawn(self.clone().send_releases(releases));
@@ -397,7 +399,7 @@ impl Worker {
         for (task, object) in effects.losses {
             self.tasks.spawn(self.clone().diagnose_loss(task, object));
         }
-        self.start_reports(effects.reports);
+        self.start_reports(effects.reports, Default::default());
         for group in cancellation_groups {
             self.engine.cancel(group);
             self.simulated_interruption.notify_waiters();

@@ -1,5 +1,6 @@
 //! Records every finished execution (I6), and builds its report once the record is acknowledged.
 
+use super::cancellation::ReportGuard;
 use super::costs::{StepCosts, create_caller_cost};
 use super::deliveries::is_pushed;
 use super::execution::{Continuation, TailCall};
@@ -29,6 +30,8 @@ pub(super) struct CompletedStep {
     binding: Binding,
     /// Set if the run was still provisional when the step finished.
     pub provisional_run: Option<Arc<WorkerRun>>,
+    /// `None` once the job's reports are being flushed.
+    pub report_guard: Option<ReportGuard>,
     /// It has failed, or spends a budget.
     pub may_stop_run: bool,
     mode: ExecutionMode,
@@ -117,6 +120,9 @@ impl CompletedStep {
             step_id: task.step_id,
             binding: task.binding,
             provisional_run: (!task.run.confirmation.initialized()).then(|| task.run.clone()),
+            report_guard: (context.allows_takeover())
+                .then(|| task.run.job.unreported_steps.clone().try_read_owned().ok())
+                .flatten(),
             may_stop_run: outcome.get_value().is_none() || context.budget.is_some(),
             mode: task.mode,
             recipient: task.is_returned.then_some((context.tenant, context.job)),
@@ -337,10 +343,11 @@ impl Worker {
                 false => (WriteBarrier::Immediate, OutputDurability::Durable),
             };
             let grant = self.read_fencing_token(tenant, job).create_root_grant();
-            let results = self
-                .replication
-                .persist_objects_if(grant, locations, confirmation.clone(), barrier)
-                .await;
+            let may_grant = confirmation
+                .clone()
+                .map(|is_confirmed| is_confirmed && self.may_grant_outputs(job));
+            let results =
+                self.replication.persist_objects_if(grant, locations, may_grant, barrier).await;
             indexes
                 .into_iter()
                 .zip(results)

@@ -1,6 +1,7 @@
 //! Reports steps to their run's owner, and keeps the reports of a job for the owner's successor.
 
 use super::Worker;
+use super::cancellation::ReportGuard;
 use crate::rpc::takeover::RetainedReports;
 use crate::rpc::{CALL_TIMEOUT, ReportSteps};
 use hashfold_model::{Map, StepIndex, wire};
@@ -53,16 +54,25 @@ impl ReportLog {
 }
 
 impl Worker {
-    pub(super) fn start_reports(&self, reports: Vec<(RunId, StepReport)>) {
+    pub(super) fn start_reports(
+        &self,
+        reports: Vec<(RunId, StepReport)>,
+        mut guards: BTreeMap<RunId, ReportGuard>,
+    ) {
         let mut runs: BTreeMap<RunId, Vec<StepReport>> = BTreeMap::new();
         reports.into_iter().for_each(|(run, report)| runs.entry(run).or_default().push(report));
         for (run, steps) in runs {
-            self.tasks.spawn(self.clone().report_steps(run, steps));
+            self.tasks.spawn(self.clone().report_steps(run, steps, guards.remove(&run)));
         }
     }
 
     /// A finished step is either in a successor's replay, or reported to it.
-    async fn report_steps(self, id: RunId, mut steps: Vec<StepReport>) {
+    async fn report_steps(
+        self,
+        id: RunId,
+        mut steps: Vec<StepReport>,
+        _guard: Option<ReportGuard>,
+    ) {
         let count = steps.len() as u32;
         let (Some(run), Some(mut status)) = ({
             let mut state = self.state.lock();

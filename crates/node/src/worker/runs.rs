@@ -57,6 +57,8 @@ pub(crate) struct WorkerJob {
     pub(super) thunk_count: AtomicU64,
     pub(super) thunk_cache: Arc<ThunkCache>,
     pub(super) rereads: super::rereads::Rereads,
+    /// Each finished step of the description has a read guard until it is reported.
+    pub(super) unreported_steps: Arc<tokio::sync::RwLock<()>>,
 }
 
 impl WorkerRun {
@@ -223,7 +225,7 @@ impl Worker {
         }
     }
 
-    fn has_job_ended(&self, job: JobId) -> bool {
+    pub(super) fn has_job_ended(&self, job: JobId) -> bool {
         self.control.find_unfinished_job(job).is_none()
             && self.control.get_job(job).is_ok_and(|entry| entry.is_some_and(|e| e.end.is_some()))
     }

@@ -2,7 +2,7 @@
 
 use crate::deletion::{count_copies, wait_until};
 use crate::harness::{Cluster, TENANT, create_reduction, create_step, get_error, parse_graph};
-use hashfold_control::{Attachment, Command, Fault, Lookup, RetentionCommand, Settlement};
+use hashfold_control::{Attachment, Command, Fault, Lookup, RetentionCommand, Settlement, Share};
 use hashfold_model::{
     Claim, Hash, JobId, NodeIndex, Object, PricedExecution, StatementId, StepRecord, TenantId, wire,
 };
@@ -541,6 +541,120 @@ async fn holder_that_missed_a_claim_does_not_prove_a_key_unpaid() {
     sleep(Duration::from_secs(5)).await;
     let report = run_as(&cluster, TENANT, &create_fan_out(&modules, "second", 0..500), None).await;
     assert!(report.status.totals.execution_count <= 1, "{:?}", report.status);
+}
+
+#[tokio::test(start_paused = true)]
+async fn holder_that_has_received_its_missed_claims_proves_a_key_unpaid() {
+    const WRITE_RECORDS_METHOD: u16 = 200;
+    let (mut cluster, modules) = start_cluster(7).await;
+    let is_bypassed = |node| cluster.get_gateway().control().get_bypassed_holders().contains(&node);
+    for node in 1..4 {
+        cluster.network.block_method(node, WRITE_RECORDS_METHOD);
+        let lines = create_fan_out(&modules, "first", 100 * node..100 * (node + 1));
+        run_as(&cluster, TENANT, &lines, None).await;
+        sleep(Duration::from_secs(60)).await;
+        assert!(is_bypassed(node), "node {node} still lacks its claims");
+        cluster.network.heal();
+        sleep(Duration::from_secs(60)).await;
+    }
+    [4, 5, 6].into_iter().for_each(|node| cluster.crash_node(node));
+    sleep(Duration::from_secs(5)).await;
+    let lines = create_fan_out(&modules, "second", 100..1400);
+    let status = run_as(&cluster, TENANT, &lines, None).await.status;
+    // One key in 35 has no live holder. The second source is new too.
+    assert!((900..=1001).contains(&status.totals.execution_count), "{status:?}");
+    let lines = create_fan_out(&modules, "third", 100..400);
+    assert!(run_as(&cluster, TENANT, &lines, None).await.status.totals.execution_count <= 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_lost_disks_and_a_damaged_table_repeat_no_charge() {
+    for delay_s in [0, 120] {
+        let (mut cluster, modules) = start_cluster(5).await;
+        run_as(&cluster, TENANT, &create_fan_out(&modules, "first", 0..500), None).await;
+        (2..5).for_each(|node| cluster.crash_node(node));
+        [3, 4].into_iter().for_each(|node| cluster.disks[node].wipe());
+        for _ in 0..3 {
+            cluster.disks[2].truncate_random_file("step_records.log").unwrap();
+        }
+        for node in 2..5 {
+            cluster.start_node(node).await;
+        }
+        cluster.wait_until_ready().await;
+        sleep(Duration::from_secs(delay_s)).await;
+        let modules = store_modules(&mut cluster).await;
+        let report =
+            run_as(&cluster, TENANT, &create_fan_out(&modules, "second", 0..500), None).await;
+        assert_eq!(report.status.totals.execution_count, 1, "delay_s = {delay_s}");
+        assert!(count_waived_executions(&cluster, report.status.job) > 0, "no claim was lost");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn budget_does_not_stop_a_paid_step_whose_executor_is_down() {
+    for stopped_node in 0..5 {
+        let (mut cluster, modules) = start_cluster(5).await;
+        let create_lines = |salt: &str| {
+            let mut lines = create_fan_out(&modules, salt, 0..0);
+            lines.push(create_step("costly", "toolbox", "spin 3000000 sum 1", &["zero"]));
+            lines
+        };
+        run_as(&cluster, TENANT, &create_lines("first"), None).await;
+        cluster.crash_node(stopped_node);
+        sleep(Duration::from_secs(5)).await;
+        let (lines, submitter) = (create_lines("second"), ((stopped_node + 1) % 5, TENANT));
+        let job = submit_lines(&cluster, submitter, &lines, Some(2)).await;
+        let report = cluster.wait_for_report(job).await;
+        cluster.assert_answers(&lines, &report);
+        assert_eq!(report.status.totals.price, 1, "stopped_node = {stopped_node}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn paid_step_that_awaits_thunks_is_verified_at_the_monthly_limit() {
+    let (mut cluster, mut lines) = start_cluster(5).await;
+    lines.push(create_step("thunks", "recursion", "await-all 50", &[]));
+    lines.push(create_step("last", "toolbox", "increment", &["thunks"]));
+    let price = run_as(&cluster, TENANT, &lines, None).await.status.totals.price;
+    let command = Command::SetMonthlyLimit { tenant: TENANT, limit: Some(price) };
+    cluster.get_gateway().control().propose(command).await.unwrap();
+    (0..5).for_each(|node| cluster.crash_node(node));
+    for node in 0..5 {
+        cluster.start_node(node).await;
+    }
+    cluster.wait_until_ready().await;
+    let computation = parse_graph(&lines).compute_hashes()[0];
+    let answer = cluster.get_gateway().jobs.verify_step(TENANT, computation, false).await.unwrap();
+    assert!(matches!(answer.status, AnswerStatus::Ok(_)), "{answer:?}");
+    assert_eq!(sum_bills(&cluster, TENANT).await.0, price);
+}
+
+#[tokio::test(start_paused = true)]
+async fn evaluation_by_a_recipient_is_free_if_the_owner_had_the_step_through_a_share() {
+    let (cluster, mut lines) = start_cluster(5).await;
+    let (provider, regulator) = (OTHER_TENANT, cluster.create_tenant("regulator").await);
+    let (jobs, retention) = (&cluster.get_gateway().jobs, &cluster.get_gateway().retention);
+    let share_job = async |owner, job, recipient| {
+        let share = Share { owner, job, recipient, expires_at_ms: None };
+        retention.share_job(share, None).await.unwrap();
+        share
+    };
+    lines.push(create_step("thunks", "recursion", "await-all 50", &[]));
+    lines.push(create_step("baseline", "toolbox", "spin 3000000 sum 1", &["thunks"]));
+    let share =
+        share_job(provider, run_as(&cluster, provider, &lines, None).await.status.job, TENANT)
+            .await;
+    lines.push(create_step("anomaly", "toolbox", "increment", &["baseline"]));
+    share_job(TENANT, run_as(&cluster, TENANT, &lines, None).await.status.job, regulator).await;
+    retention.unshare_job(share, None).await.unwrap();
+    assert_eq!(sum_bills(&cluster, TENANT).await, (1, 1));
+    for computation in parse_graph(&lines).compute_hashes() {
+        let scope = jobs.select_step_scope(regulator, computation).await.unwrap();
+        let answer = jobs.verify_step(scope, computation, true).await.unwrap();
+        assert!(matches!(answer.status, AnswerStatus::Ok(_)), "{answer:?}");
+    }
+    assert_eq!(sum_bills(&cluster, TENANT).await, (1, 1));
+    assert_eq!(sum_bills(&cluster, regulator).await, (0, 0));
 }
 
 async fn replace_disks(cluster: &mut Cluster, nodes: &[NodeIndex]) {

@@ -112,6 +112,24 @@ async fn results_of_a_suspect_are_executed_again_before_any_reader_gets_them() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn poll_of_a_report_names_an_unfinished_review() {
+    let (mut cluster, engines) = start_faulty_cluster(disable_checks).await;
+    set_corruption(&engines[4..], |r| r.application.args[0] == "sum");
+    let lines = create_chains(&mut cluster).await;
+    let report = cluster.run_lines(&lines).await;
+    // Each execution of the review needs a sync for its record.
+    cluster.disks.iter().for_each(|disk| disk.set_sync_latency(Duration::from_millis(600)));
+    add_suspect(&cluster, FAULTY_NODE).await;
+    let jobs = &cluster.get_gateway().jobs;
+    let error = jobs.poll_report(TENANT, report.status.job).await.unwrap_err();
+    assert!(error.to_string().contains("being reviewed"), "{error}");
+    cluster.disks.iter().for_each(|disk| disk.set_sync_latency(Duration::ZERO));
+    wait_for_faults(&cluster, |faults| !faults.needs_review()).await;
+    let answers = jobs.poll_report(TENANT, report.status.job).await.unwrap().outputs;
+    assert_wrong_answers_are_faulted(&report.outputs, &answers);
+}
+
+#[tokio::test(start_paused = true)]
 async fn suspect_of_an_earlier_release_is_reviewed_across_restarts_and_stays_doubted() {
     let (mut cluster, engines) = start_faulty_cluster(disable_checks).await;
     set_corruption(&engines[4..], |_| true);

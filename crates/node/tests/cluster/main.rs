@@ -3,6 +3,7 @@
 mod absence;
 mod acceptance;
 mod billing;
+mod cancelled_jobs;
 mod check_placement;
 mod compilation;
 mod compiler_failures;

@@ -222,7 +222,7 @@ async fn packs_restore_only_those_inputs_that_no_deletion_of_format_1_can_have_t
 }
 
 /// Damages `file_name` on one node and destroys two others, which the loss registry counts as no loss.
-async fn check_wait_beside_damaged_file(file_name: &str) {
+async fn check_wait_beside_damaged_file(file_name: &str, selects_report_holders: bool) {
     let mut cluster = Cluster::start(7).await;
     let mut lines = vec![cluster.upload_module("toolbox").await];
     lines.extend((0..300).map(|index| {
@@ -234,12 +234,25 @@ async fn check_wait_beside_damaged_file(file_name: &str) {
     cluster.wait_for_report(job).await;
     sleep(Duration::from_secs(5)).await;
 
-    [5, 6].into_iter().for_each(|node| cluster.destroy_node(node));
-    cluster.crash_node(4);
-    let file = cluster.get_disk(4).open_file(file_name).unwrap().unwrap();
+    let mut nodes = vec![4, 5, 6];
+    if selects_report_holders {
+        let control = cluster.get_gateway().control();
+        let report = control.get_job(job).unwrap().unwrap().end.unwrap().report;
+        let position = report.find_stored_hash().unwrap().get_prefix();
+        nodes = control.subscribe_view().borrow().select_holders(position).to_vec();
+        // A crash empties the caches, which have the report too.
+        for node in 0..7 {
+            cluster.crash_node(node);
+            cluster.start_node(node).await;
+            cluster.wait_until_ready().await;
+        }
+    }
+    nodes[1..].iter().for_each(|node| cluster.destroy_node(*node));
+    cluster.crash_node(nodes[0]);
+    let file = cluster.get_disk(nodes[0]).open_file(file_name).unwrap().unwrap();
     let garbage = vec![0xAA; file.get_length().unwrap() as usize - 1000];
     file.write_at(1000, &garbage).and_then(|()| file.sync()).unwrap();
-    cluster.start_node(4).await;
+    cluster.start_node(nodes[0]).await;
     sleep(Duration::from_secs(3)).await;
 
     let waiting = async {
@@ -259,10 +272,15 @@ async fn check_wait_beside_damaged_file(file_name: &str) {
 
 #[tokio::test(start_paused = true)]
 async fn wait_recomputes_outputs_whose_last_record_is_damaged() {
-    check_wait_beside_damaged_file("object_records.log").await;
+    check_wait_beside_damaged_file("object_records.log", false).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn wait_recomputes_outputs_whose_last_copy_is_damaged() {
-    check_wait_beside_damaged_file("objects.durable.00000000.segment").await;
+    check_wait_beside_damaged_file("objects.durable.00000000.segment", false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn wait_rebuilds_a_report_whose_last_copy_is_damaged() {
+    check_wait_beside_damaged_file("objects.durable.00000000.segment", true).await;
 }

@@ -148,8 +148,7 @@ impl Search {
             (self.holders.contains(node) || self.other_nodes.contains(node))
                 && !inconclusive.failed_nodes.contains(node)
         };
-        let (is_silent, incomplete_nodes) =
-            (|node| !has_answered(&node), &inconclusive.incomplete_nodes);
+        let incomplete_nodes = &inconclusive.incomplete_nodes;
         if let Redundancy::AllHoldersExcept(bypassed_nodes) = redundancy
             && self.list_continuous_holders(view).iter().any(|node| {
                 has_answered(node)
@@ -159,6 +158,14 @@ impl Search {
         {
             return true;
         }
+        // Only once the log has a node's damage can the caller tell that a claim may be lost.
+        let segment = view.get_segment_bounds(self.position);
+        let is_silent = |node| {
+            !has_answered(&node)
+                || matches!(redundancy, Redundancy::AllHoldersExcept(_))
+                    && incomplete_nodes.contains(&node)
+                    && !view.stability().has_lost_disk_in(node, segment)
+        };
         // The view of a starting node has no candidates.
         !may_overlook_record(
             view,

@@ -51,7 +51,9 @@ pub async fn handle_progress_request(
     _sender: NodeIndex,
     request: GetRepairProgress,
 ) -> Option<RepairProgress> {
-    if state.repair.get_watched_view_version() < request.view_version {
+    // A confirmation would forget another lost disk before the damage counts together with it.
+    if state.repair.get_watched_view_version() < request.view_version || state.has_unlogged_damage()
+    {
         return None;
     }
     // First, since the node clears this only after its records are back.

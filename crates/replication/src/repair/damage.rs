@@ -1,17 +1,17 @@
 //! Replaces the records that a damaged table has lost.
 //!
 //! Until then, this node's lack of a record proves nothing. The table's own marker says so, across
-//! restarts, and is cleared only when the neighbours have completed their comparisons.
+//! restarts, and is cleared only when the neighbours have completed their comparisons. The control
+//! log counts the damage as a lost disk, since the other two holders of a record may be lost too.
 
 use super::scrub::{list_neighbours, request_repair};
 use super::{MAX_RETRY_DELAY, MIN_RETRY_DELAY, TABLES};
-use crate::records::TableId;
 use crate::state::{State, log_storage_error};
 use futures::future::join_all;
 use hashfold_model::{Member, NodeIndex};
 use hashfold_transport::{Lane, Rpc};
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::SeqCst};
 use tokio::time::{sleep, timeout};
 
 #[derive(Serialize, Deserialize)]
@@ -35,8 +35,24 @@ impl Rpc for GetRepairStatus {
 
 pub fn start_tasks(state: &Arc<State>) {
     state.serve(handle_status_request);
-    for table in TABLES {
-        state.tasks.spawn(replace_damaged_records(state.clone(), table));
+    for table_index in 0..TABLES.len() {
+        state.tasks.spawn(replace_damaged_records(state.clone(), table_index));
+    }
+}
+
+impl State {
+    pub(super) fn has_unlogged_damage(&self) -> bool {
+        let mut tables = TABLES.into_iter().zip(&self.repair.is_damage_logged);
+        tables.any(|(id, is_logged)| {
+            !is_logged.load(SeqCst) && self.get_table(id).table.has_lost_data()
+        })
+    }
+}
+
+async fn log_damage(state: &State) {
+    let Some(log) = &state.options.damage_log else { return };
+    while !log.record_damage().await {
+        sleep(MIN_RETRY_DELAY).await;
     }
 }
 
@@ -57,10 +73,13 @@ async fn handle_status_request(
     })
 }
 
-async fn replace_damaged_records(state: Arc<State>, table: TableId) {
-    let table = &state.get_table(table).table;
+async fn replace_damaged_records(state: Arc<State>, table_index: usize) {
+    let table = &state.get_table(TABLES[table_index]).table;
+    let is_logged = &state.repair.is_damage_logged[table_index];
     let mut data_loss = table.subscribe_data_loss();
     while data_loss.wait_for(|has_lost_data| *has_lost_data).await.is_ok() {
+        log_damage(&state).await;
+        is_logged.store(true, SeqCst);
         request_repair(&state, true).await;
         tokio::select! {
             biased;
@@ -70,6 +89,7 @@ async fn replace_damaged_records(state: Arc<State>, table: TableId) {
                 log_storage_error(table.clear_data_loss().await);
             }
         }
+        is_logged.store(false, SeqCst);
         sleep(MAX_RETRY_DELAY / 4).await;
     }
 }

@@ -19,6 +19,7 @@
 mod changes;
 mod confirmation;
 mod damage;
+mod handoff_survey;
 mod missing;
 mod objects;
 mod pacer;
@@ -63,6 +64,10 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
 pub struct RepairState {
     record_handoff: Handoff,
     delayed_handoff_request: Notify,
+    /// The pages of records that this node has handed off to another substitute. It grows before their drop.
+    substituted_handoff_count: AtomicU64,
+    /// For each of `TABLES`, whether the control log has its present damage.
+    is_damage_logged: [AtomicBool; TABLES.len()],
     pub announcement_request: Notify,
     object_handoff: Handoff,
     repair_request: Notify,
@@ -151,6 +156,7 @@ pub fn start_tasks(state: &Arc<State>) {
     // The disk may be older than the peers know, and the node forgot which repairs were pending.
     state.schedule_repair(state.local_index, Cause::Return);
     state.serve(confirmation::handle_progress_request);
+    state.serve(handoff_survey::handle_request);
     state.serve(records::handle_compare);
     state.serve(missing::handle_find_copies);
     state.tasks.spawn(missing::recheck_missing_objects(state.clone()));

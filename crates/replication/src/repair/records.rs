@@ -14,7 +14,8 @@ use hashfold_model::{
     Hash, HashRange, HashRangeSet, NodeIndex, NodeList, Position, REPLICA_COUNT, Set,
 };
 use hashfold_store::Update;
-use std::{collections::BTreeMap, mem::take, sync::Arc};
+use std::sync::{Arc, atomic::Ordering::SeqCst};
+use std::{collections::BTreeMap, mem::take};
 use substitutes::{Failures, Targets};
 
 const PAGE_RECORD_COUNT: usize = 8192;
@@ -97,7 +98,7 @@ impl<'a> RangeScanner<'a> {
 }
 
 /// The segments in which `table` may have records, with their holders, and the ranges' version.
-async fn list_segments(
+pub async fn list_segments(
     state: &Arc<State>,
     router: &Router,
     table: TableId,
@@ -173,6 +174,12 @@ async fn hand_off_page(
     let send = |node| send_records(state, node, table, &page);
     let (replicas, failures) = targets.send_page(failed_nodes, send).await;
     failed_nodes.extend(failures);
+    if replicas
+        .as_ref()
+        .is_some_and(|nodes| !targets.get_holders().iter().all(|n| nodes.contains(n)))
+    {
+        state.repair.substituted_handoff_count.fetch_add(1, SeqCst);
+    }
     let are_current = |replicas: NodeList| {
         router.are_replicas_current(&state.get_view(), page[0].0.get_prefix(), &replicas)
     };

@@ -81,7 +81,12 @@ def index_image(file: StoredFile, path: str, fill_value: float) -> StoredArray:
 def decode_image(values: Any, image: Any, dtype: np.dtype[Any]) -> Any:
     """Masks and scales as rioxarray does. `image` is rasterio's dataset."""
     flags = {flag.name for band_flags in image.mask_flag_enums for flag in band_flags}
-    decoded = values.astype(dtype)
+    # rioxarray reads the first band's tags for all bands.
+    unsigned = (image.tags() | image.tags(1)).get("_Unsigned")
+    kind = "u" if unsigned == "true" else "i"
+    has_other_sign = unsigned is not None and values.dtype.kind in "iu"
+    decoded = values.astype(f"{kind}{values.itemsize}") if has_other_sign else values
+    decoded = decoded.astype(dtype)
     if "alpha" in flags:
         is_color = np.arange(image.count)[:, None, None] < image.count - 1
         decoded = np.where(is_color & (values[-1] == 0), np.nan, decoded)
@@ -109,10 +114,8 @@ def open_geotiff(file: StoredFile, options: Mapping[str, Any]) -> xr.Dataset:
         xr.open_dataset(path, engine="rasterio", mask_and_scale=is_decoded) as dataset,
     ):
         variable = dataset.variables.get(VARIABLE_NAME)
-        if variable is None or variable.dims != ("band", "y", "x") or "_Unsigned" in image.tags():
-            raise UnsupportedFormatError(
-                f"{file.path} has NetCDF's dimensions or types in its tags"
-            )
+        if variable is None or variable.dims != ("band", "y", "x"):
+            raise UnsupportedFormatError(f"{file.path} has NetCDF's dimensions in its tags")
         stored = index_image(file, path, image.nodata or 0)
         values = read_stored_array(stored).transpose(0, 3, 1, 2).reshape(variable.shape)
         # GDAL reads `float16` as `float32`.

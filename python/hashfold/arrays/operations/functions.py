@@ -116,6 +116,8 @@ IMPLEMENTATIONS.update(
         np.left_shift: functools.partial(shift_bits, np.left_shift),
         np.right_shift: functools.partial(shift_bits, np.right_shift),
         np.fmod: apply_truncated_remainder,
+        # The kernels' `acosh` gives a number for some large negative operands.
+        np.arccosh: lambda array: apply_ufunc(np.arccosh, np.maximum(convert_to_float(array), 0)),
         np.fabs: lambda array: np.absolute(convert_to_float(array)),
         np.positive: convert_to_lazy,
         np.square: square_elements,

@@ -5,10 +5,14 @@ fill it by other writes and never compute the result. If it does compute it, and
 still unchanged, the earlier output returns until the graph's last task commits the whole new one.
 Meanwhile, another write would change the earlier output instead of the template. So it waits for
 the graph if it can, and otherwise the last task fails instead of discarding that change.
+
+A program that holds the result may still compute it, so its crash also withdraws an unchanged
+template. A template is final once the result is dropped or pickled, or the program ends normally.
 """
 
 import contextlib
 import fcntl
+import functools
 import hashlib
 import itertools
 import json
@@ -21,12 +25,14 @@ from pathlib import Path
 from typing import Any
 
 from hashfold import _native
+from hashfold.arrays.output.pending_templates import get_pending_templates
 from hashfold.arrays.output.shared_chunks import SharedChunk, record_commit
-from hashfold.arrays.output.staging import INTERNAL_PREFIXES
+from hashfold.arrays.output.staging import INTERNAL_PREFIXES, lock_output
 from hashfold.errors import ConcurrentWriteError, HashfoldError
 from hashfold.graph import format_file_version
 
 REPLACED_PATHS_NAME = "replaced-paths.json"
+TEMPLATE_RECORD_NAME = "template.json"
 
 # Tasks in other processes use these directories even after their graph is dropped here.
 _exported_directories: dict[Path, _native.Guard] = {}
@@ -134,6 +140,30 @@ def restore_relative_links(link_targets: Mapping[Path, str]) -> None:
                         staged_link.replace(path)
 
 
+def restore_copies(
+    root: Path, copy: Path, copies: list[Path], link_targets: Mapping[Path, str]
+) -> None:
+    """Commits `copies` from the backup `copy` of `root`. Call it under the output's lock."""
+    if copies:
+        with contextlib.closing(_native.commit_outputs([(copy, root)], copies, [], {})):
+            restore_relative_links(link_targets)
+
+
+def withdraw_recorded_templates(records: list[Path]) -> None:
+    """`records` are in the order of their publication, since a template may build on another."""
+    for path in filter(Path.exists, reversed(records)):
+        record = json.loads(path.read_bytes())
+        root, versions = Path(record["root"]), record["versions"]
+        link_targets = {Path(link): target for link, target in record["link_targets"].items()}
+        try:
+            with lock_output(root):
+                if all(read_content_versions(name) == item for name, item in versions.items()):
+                    copies = [*map(Path, record["copies"])]
+                    restore_copies(root, Path(record["copy"]), copies, link_targets)
+        except (OSError, HashfoldError) as error:
+            print(f"hashfold: cannot restore the earlier {root}: {error}", file=sys.stderr)
+
+
 class EarlierOutput:
     """Keeps the `changed_paths` of the output `root`, which a template is about to replace.
 
@@ -142,6 +172,7 @@ class EarlierOutput:
 
     def __init__(self, root: Path, changed_paths: Collection[Path]) -> None:
         self._root = root
+        self._pending_templates = get_pending_templates(os.getpid(), withdraw_recorded_templates)
         self._has_successor: bool = False
         # This template builds on the previous one, even after it has been withdrawn again.
         if previous := _latest_outputs.get(root):
@@ -164,8 +195,24 @@ class EarlierOutput:
         """Any later change under `paths` means that the template is in use."""
         self._versions = {path: read_versions(path) for path in paths}
 
+    def register_template(self) -> Callable[[], None]:
+        """After `record_template`. A crash withdraws the template until the result is called."""
+        paths = map(str, [*self._versions, *(self._root / key for key in self.shared_chunks)])
+        record = {
+            "root": str(self._root),
+            "copy": str(self._copy),
+            "copies": [*map(str, self._copies)],
+            "link_targets": {str(link): target for link, target in self._link_targets.items()},
+            "versions": {path: read_content_versions(path) for path in paths},
+        }
+        (path := self._copy.with_name(TEMPLATE_RECORD_NAME)).write_text(json.dumps(record))
+        self._pending_templates.add_record(path)
+        return functools.partial(self._pending_templates.remove_record, path)
+
     def withdraw_template(self) -> bool:
         """Returns whether the earlier output has replaced the template."""
+        # After a kill during this method, the copy may be incomplete.
+        self._pending_templates.remove_record(self._copy.with_name(TEMPLATE_RECORD_NAME))
         with contextlib.closing(self._guard):
             if self._has_successor and self._root in self._versions:
                 return False
@@ -177,10 +224,7 @@ class EarlierOutput:
                 if chunk.has_later_commits():
                     chunk.region.merge_chunk(key, self._root, self._copy, self._root)
                 record_commit(self._root, self._copy, [key], {chunk.region.path: chunk.region})
-            if self._copies:
-                outputs = [(self._copy, self._root)]
-                with contextlib.closing(_native.commit_outputs(outputs, self._copies, [], {})):
-                    restore_relative_links(self._link_targets)
+            restore_copies(self._root, self._copy, self._copies, self._link_targets)
             return True
 
 
@@ -228,13 +272,19 @@ def wait_for_submitted_writes(output: Path) -> None:
 
 
 def defer_commit(
-    writes: Any, begin_writes: Callable[[], None], task: CommitTask, output: Path | None
+    writes: Any,
+    begin_writes: Callable[[], None],
+    keep_template: Callable[[], None],
+    task: CommitTask,
+    output: Path | None,
 ) -> Any:
     """A `Delayed` that runs `begin_writes` in this process, and then `writes` and `task`.
 
-    Later writes of `output` wait for it once it is submitted.
+    Later writes of `output` wait for it once it is submitted. It calls `keep_template` when it is
+    dropped or pickled.
     """
     # Importing Dask takes half a second.
     from hashfold.arrays.output.delayed_commit import DelayedCommit
 
-    return DelayedCommit.create_graph(format_key_prefix(output), writes, begin_writes, task)
+    prefix = format_key_prefix(output)
+    return DelayedCommit.create_graph(prefix, writes, begin_writes, keep_template, task)

@@ -219,7 +219,7 @@ class RemoteWriter(ZarrWriter):
 
     def __init__(self, store: RemoteStore, records_regions: bool, has_lazy_arrays: bool) -> None:
         super().__init__(store, records_regions)
-        self._records_regions = records_regions and store.takes_manifests
+        self.records_regions = records_regions and store.takes_manifests
         self._uses_nodes = has_lazy_arrays and store.connect_nodes() is not None
 
     def choose_encoding(self, zarr_format: int) -> dict[str, Any]:

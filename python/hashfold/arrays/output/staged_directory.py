@@ -6,7 +6,7 @@ import hashlib
 import json
 import os
 import uuid
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -93,6 +93,7 @@ class StagedDirectory(StagedStore):
         # While a template is published: what it replaced, and its staged, deleted and cleared keys.
         self._template: tuple[EarlierOutput, set[str], set[str], set[str]] | None = None
         self._has_template = False
+        self._keep_template: Callable[[], None] | None = None
         # By the path of the array.
         self.regions: dict[str, Region] = {}
         # Of a withdrawn template's shared chunks, by key. The directory `base` has those chunks.
@@ -105,7 +106,7 @@ class StagedDirectory(StagedStore):
 
     def __getstate__(self) -> dict[str, Any]:
         self._is_exported = True
-        local_names = ["_guard", "_retired_entries", "_target_lock", "_template"]
+        local_names = ["_guard", "_keep_template", "_retired_entries", "_target_lock", "_template"]
         return (
             self.__dict__ | dict.fromkeys(local_names) | {"_staged_keys": set(), "_identities": {}}
         )
@@ -255,6 +256,7 @@ class StagedDirectory(StagedStore):
                 earlier.shared_chunks[key] = SharedChunk(self._root / key, region)
         paths = [*{*paths} - {self._root / key for key in earlier.shared_chunks}]
         earlier.record_template(paths if is_region else [self._root])
+        self._keep_template = earlier.register_template()
         self._template = earlier, self._staged_keys, self._deleted_keys, self._cleared_prefixes
         self._staged_keys, self._deleted_keys, self._cleared_prefixes = set(), set(), set()
         self._has_template, self.target = True, self._open_target()
@@ -331,7 +333,9 @@ class StagedDirectory(StagedStore):
         """After `publish_template`. Returns a `Delayed` that runs `writes` and commits them."""
         self._is_deferred = True
         task = CommitTask(self._commit_deferred_writes, self._directory, self._guard)
-        return defer_commit(writes, self._begin_writes, task, None if is_region else self._root)
+        assert self._keep_template is not None
+        output = None if is_region else self._root
+        return defer_commit(writes, self._begin_writes, self._keep_template, task, output)
 
     def _check_writable(self) -> None:
         super()._check_writable()

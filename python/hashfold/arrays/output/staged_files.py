@@ -123,7 +123,10 @@ class DeferredFile:
         commit_files({self._path: copy}, identities)
         copy.unlink(missing_ok=True)
 
-    def publish_template(self, write_file: Callable[[Path], Any], keeps_contents: bool) -> None:
+    def publish_template(
+        self, write_file: Callable[[Path], Any], keeps_contents: bool
+    ) -> Callable[[], None]:
+        """Returns the function that makes the template final."""
         path = self._path
         keeps_inode = must_keep_inode(path)
         with exclude_writers(path, keeps_contents):
@@ -134,7 +137,8 @@ class DeferredFile:
             self._commit_copy(identities)
             if self._earlier is not None:
                 self._earlier.record_template([path])
-        self._identity = read_file_identity(path)
+            self._identity = read_file_identity(path)
+            return self._earlier.register_template() if self._earlier else lambda: None
 
     def begin_writes(self) -> None:
         if _deferred_files.get(self._path) is self:
@@ -179,10 +183,10 @@ def defer_file(path: Path, keeps_contents: bool, write_file: Callable[[Path], An
     path = resolve_output(path, keeps_contents)
     file = DeferredFile(path)
     try:
-        file.publish_template(write_file, keeps_contents)
+        keep_template = file.publish_template(write_file, keeps_contents)
     except BaseException:
         file.guard.close()
         raise
     _deferred_files[path] = file
     task = deferred_writes.CommitTask(file.commit_output, file.staged_path.parent, file.guard)
-    return deferred_writes.defer_commit(file.writes, file.begin_writes, task, path)
+    return deferred_writes.defer_commit(file.writes, file.begin_writes, keep_template, task, path)

@@ -6,6 +6,7 @@ from typing import Any
 import xarray as xr
 from numcodecs.abc import Codec
 from xarray.backends.common import ArrayWriter
+from xarray.coding.strings import is_unicode_dtype
 
 from hashfold.arrays.compat.xarray_hooks import Original, install_hook, is_lazy
 from hashfold.arrays.output import zarr_output
@@ -15,6 +16,10 @@ from hashfold.arrays.output.value_hooks import update_stored_attributes
 from hashfold.arrays.planning.results import (
     COMPUTATION_ATTRIBUTE,
 )
+
+# Zarr deletes a chunk that holds only the fill value, which a manifest would then report as lost.
+# Other programs store empty strings, but not this noncharacter.
+STRING_FILL_VALUE = "\uffff"
 
 
 def remove_format_2_codecs(variable: xr.Variable) -> None:
@@ -27,12 +32,19 @@ def remove_format_2_codecs(variable: xr.Variable) -> None:
 
 
 def choose_encodings(writer: zarr_output.ZarrWriter, store: Any, variables: Any) -> None:
-    defaults = writer.choose_encoding(store.zarr_group.metadata.zarr_format)
+    zarr_format = store.zarr_group.metadata.zarr_format
+    defaults = writer.choose_encoding(zarr_format)
     existing_names = () if store._mode == "w" else store.array_keys()
     for name, variable in variables.items():
         has_compressors = variable.encoding.keys() & {"compressor", "compressors"}
         if name not in existing_names and is_lazy(variable) and not has_compressors:
             variable.encoding = defaults | variable.encoding
+        # In format 2, xarray would take the fill value for `_FillValue`.
+        is_text = zarr_format == 3 and (is_unicode_dtype(variable.dtype) or variable.dtype == "T")
+        fill_value = variable.encoding.get("fill_value")
+        if is_text and name not in existing_names and fill_value in (None, "", STRING_FILL_VALUE):
+            fill_value = STRING_FILL_VALUE if writer.records_regions else ""
+            variable.encoding = variable.encoding | {"fill_value": fill_value}
 
 
 def keep_manifests_valid(store: Any, variables: Any, existing: Mapping[str, Any]) -> None:

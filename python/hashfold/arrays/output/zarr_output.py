@@ -192,7 +192,7 @@ class ZarrWriter:
         self.store = store
         # Other stores may refuse a key that Zarr does not define.
         has_files = isinstance(store, StagedDirectory) or isinstance(store.target, FsspecStore)
-        self._records_regions = records_regions and has_files
+        self.records_regions = records_regions and has_files
         self._writes: list[Write] = []
         self.writes_region = False
         # The last arguments of the `set_computation` calls that wait for the lock.
@@ -224,7 +224,7 @@ class ZarrWriter:
             self.store.regions[target.path] = Region(
                 target.path, target.metadata, target.shards or target.chunks, ranges
             )
-        if self._records_regions:
+        if self.records_regions:
             record_region(target, start, source.shape, self.writes_region)
         elif source.shape == target.shape:
             remove_manifests(target)

@@ -13,6 +13,7 @@ mod registry;
 mod replacement;
 mod root;
 mod seals;
+mod totals;
 
 pub(super) use adoption::AdoptedOwners;
 pub(crate) use outcomes::PendingManifest;

@@ -59,8 +59,10 @@ impl RunDriver {
         tracing::info!(job = %self.progress.context().job, partition, ?owner, "replacing an owner");
         self.set_owner(partition, owner);
         self.root_mut().directive.replaced_owners.insert(partition, owner);
-        self.root_mut().remote_partitions[index - 1] =
-            self.start_owner(description, PartitionStart::Takeover);
+        let successor = self.start_owner(description, PartitionStart::Takeover);
+        let remote = &mut self.root_mut().remote_partitions[index - 1];
+        remote.totals = std::mem::replace(remote, successor).totals;
+        remote.totals.replace_owner();
     }
 
     /// Does nothing unless the epoch of `owner` is new.

@@ -1,6 +1,7 @@
 //! Splits a job's first plan, starts the owners, and follows their status.
 
 use super::inputs::InputRequests;
+use super::totals::PartitionTotals;
 use super::{PartitionEvent, Partitions};
 use crate::coordinator::driver::{Event, RunDriver};
 use crate::rpc::CALL_TIMEOUT;
@@ -48,6 +49,7 @@ pub(super) struct RemotePartition {
     start: Shared<BoxFuture<'static, bool>>,
     /// As of its last reply to the current directive.
     is_complete: bool,
+    pub totals: PartitionTotals,
 }
 
 impl RemotePartition {
@@ -61,6 +63,7 @@ impl RemotePartition {
             description: description.into(),
             start: ready(true).boxed().shared(),
             is_complete: false,
+            totals: PartitionTotals::new(true),
         }
     }
 }
@@ -211,7 +214,12 @@ impl RunDriver {
             coordinator.call_owner(node, create_request, TRANSFER_TIMEOUT).await.is_ok()
         });
         let start = starting.map(|result| result == Some(true)).boxed().shared();
-        RemotePartition { description, start, is_complete: false }
+        RemotePartition {
+            description,
+            start,
+            is_complete: false,
+            totals: PartitionTotals::new(false),
+        }
     }
 
     pub(super) fn list_remote_partitions(&self) -> Vec<PartitionIndex> {
@@ -300,7 +308,7 @@ impl RunDriver {
     pub(super) fn apply_partition_status(
         &mut self,
         partition: PartitionIndex,
-        status: PartitionStatus,
+        mut status: PartitionStatus,
     ) {
         if status.run.lacks_cost {
             self.fail_partitions(PartitionFailure::MissingCost);
@@ -309,6 +317,7 @@ impl RunDriver {
         }
         let remote = &mut self.root_mut().remote_partitions[usize::from(partition) - 1];
         remote.is_complete = status.is_complete;
+        remote.totals.apply_report(&mut status.run.workers);
         self.progress.set_partition_status(partition, status.run);
         if self.progress.exceeds_shared_budget() {
             self.fail_partitions(PartitionFailure::ExceededBudget);

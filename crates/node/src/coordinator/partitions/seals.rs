@@ -182,6 +182,10 @@ impl RunDriver {
         &mut self,
         request: &SealPartition,
     ) -> (Seal, PartitionSeal) {
+        if !request.includes_answers {
+            // The root of a cancelled job has made the workers flush their reports.
+            self.handle_received_events();
+        }
         self.stop_partition();
         if request.includes_answers {
             self.progress.queue_remaining_origins();

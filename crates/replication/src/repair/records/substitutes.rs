@@ -65,7 +65,7 @@ impl<'a> Targets<'a> {
         Self { candidates: self.candidates.clone(), copy_count, ..*self }
     }
 
-    fn get_holders(&self) -> &[NodeIndex] {
+    pub fn get_holders(&self) -> &[NodeIndex] {
         &self.candidates[..self.copy_count.min(self.candidates.len())]
     }
 

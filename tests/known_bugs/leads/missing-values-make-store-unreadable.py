@@ -1,6 +1,6 @@
-"""After zarr-python sets a whole chunk of strings to "", Hashfold refuses the valid store (K81).
+"""After zarr-python sets a whole chunk to NaN, Hashfold refuses the valid store.
 
-The control leaves one string of the chunk nonempty.
+The control leaves one number in the chunk.
 """
 
 import sys
@@ -26,12 +26,11 @@ def main(is_control):
         input_path, store_path = cluster.directory / "input.nc", cluster.directory / "out.zarr"
         xarray.Dataset({"tas": ("station", numpy.arange(4.0))}).to_netcdf(input_path)
         result = hashfold.open_dataset(input_path) + 1
-        result["remark"] = ("station", numpy.array(["a", "b", "c", "d"], dtype=object))
-        result.to_zarr(store_path, encoding={"remark": {"chunks": (2,)}})
-        zarr.open_array(store_path / "remark")[: 1 if is_control else 2] = ""
-        expected = list(xarray.open_zarr(store_path).remark.values)
+        result.to_zarr(store_path, encoding={"tas": {"chunks": (2,)}})
+        zarr.open_array(store_path / "tas")[: 1 if is_control else 2] = numpy.nan
+        expected = str(xarray.open_zarr(store_path).tas.values)
         try:
-            actual = list(hashfold.open_dataset(store_path).remark.values)
+            actual = str(hashfold.open_dataset(store_path).tas.values)
         except hashfold.HashfoldError as error:
             actual = f"{type(error).__name__}: {error}"
         print_log(f"xarray reads {expected}; hashfold reads {actual}")

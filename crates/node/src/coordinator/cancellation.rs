@@ -1,0 +1,53 @@
+//! Collects the reports that workers still hold when a job is cancelled.
+//!
+//! A worker grants a small output to the tenant before it reports the step. The job can charge that
+//! step only with its report, and with those of the steps that it demands.
+
+use super::driver::RunDriver;
+use crate::rpc::{ApplyCancellations, FlushReports};
+use futures::future::join_all;
+use hashfold_model::NodeIndex;
+use hashfold_transport::Rpc;
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// A worker that takes longer leaves its steps to the next job that uses them.
+const REPLY_TIMEOUT: Duration = Duration::from_secs(5);
+
+impl RunDriver {
+    /// Call it once the cancellation is committed. It assigns no step.
+    pub async fn collect_reports(&mut self) {
+        // Handovers and the other partitions have workers that this run does not know.
+        let view = self.coordinator.get_view();
+        let nodes = view.members().iter().filter(|member| member.is_up && member.slot_count > 0);
+        // A step may finish until the last node stops granting, and that node may grant its consumer.
+        let nodes =
+            self.call_nodes(nodes.map(|node| node.index).collect(), ApplyCancellations).await;
+        let request = FlushReports { job: self.progress.context().job, run: self.id };
+        self.call_nodes(nodes, request).await;
+        self.handle_received_events();
+    }
+
+    pub(super) fn handle_received_events(&mut self) {
+        while let Ok(event) = self.receiver.try_recv() {
+            self.handle_event(event, Instant::now());
+        }
+    }
+
+    /// Returns those that have replied.
+    fn call_nodes<R: Rpc + Clone>(
+        &self,
+        nodes: Vec<NodeIndex>,
+        request: R,
+    ) -> impl Future<Output = Vec<NodeIndex>> + use<R> {
+        let calls = nodes.into_iter().map(|node| {
+            let (coordinator, request) = (self.coordinator.clone(), request.clone());
+            async move {
+                let call = coordinator.transport.call(node, request, REPLY_TIMEOUT);
+                coordinator.run_while_responsive(node, call).await?.ok().map(|_| node)
+            }
+        });
+        let replies = join_all(calls);
+        async move { replies.await.into_iter().flatten().collect() }
+    }
+}

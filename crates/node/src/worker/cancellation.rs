@@ -1,0 +1,43 @@
+//! Lets a cancelled job pay for every output that this node has granted to its tenant.
+
+use super::Worker;
+use crate::rpc::{ApplyCancellations, FlushReports};
+use hashfold_model::JobId;
+use hashfold_scheduler::RunId;
+
+/// See `WorkerJob::unreported_steps`.
+pub(super) type ReportGuard = tokio::sync::OwnedRwLockReadGuard<()>;
+
+impl Worker {
+    pub(super) fn register_cancellation_handlers(&self) {
+        self.register(|worker, _, ApplyCancellations| async move {
+            worker.control.wait_for_read_barrier().await.ok();
+        });
+        self.register(|worker, _, request| worker.flush_reports(request));
+    }
+
+    /// Otherwise the job may end without the report of the output's step.
+    pub(super) fn may_grant_outputs(&self, job: JobId) -> bool {
+        match self.control.find_unfinished_job(job) {
+            Some(entry) => !entry.is_cancel_requested,
+            None => !self.has_job_ended(job),
+        }
+    }
+
+    async fn flush_reports(self, FlushReports { job, run }: FlushReports) {
+        let job = self.update_worker(|state| {
+            let job = state.jobs.get(&(job, false))?.upgrade()?;
+            let is_partition = |id: &RunId| id.with_partition(run.partition) == run;
+            for id in state.queue.list_runs().filter(is_partition) {
+                state.queue.find_attachment(id)?.confirmation.set(()).ok();
+            }
+            if !state.completed.is_empty() {
+                (state.is_batch_awaited, state.wakes_recorder) = (true, true);
+            }
+            Some(job)
+        });
+        if let Some(job) = job {
+            drop(job.unreported_steps.write().await);
+        }
+    }
+}

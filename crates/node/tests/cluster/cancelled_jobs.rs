@@ -1,0 +1,80 @@
+//! A cancelled job pays for the outputs that its tenant can read, and its steps can be evaluated.
+
+use crate::deletion::is_readable;
+use crate::faulty_engine::{set_refusal, start_faulty_cluster};
+use crate::harness::{TENANT, create_step, parse_graph};
+use crate::partitioned_jobs::partition_every_job;
+use hashfold_model::Kind;
+use hashfold_node::{AnswerStatus, JobOptions, JobState, NodeOptions};
+use std::time::Duration;
+use tokio::time::sleep;
+
+const OUTPUT_COUNT: usize = 40;
+
+async fn assert_readable_outputs_are_paid(configure: fn(&mut NodeOptions)) {
+    let (mut cluster, engines) = start_faulty_cluster(configure).await;
+    set_refusal(&engines, |request| request.application.args[0] == "sum");
+    let module = cluster.upload_module("toolbox").await;
+    cluster.disks.iter().for_each(|disk| disk.set_sync_latency(Duration::from_millis(10)));
+    let mut total_readable_count = 0;
+    for delay_ms in (0..100).step_by(4) {
+        let texts = Vec::from_iter((0..OUTPUT_COUNT).map(|index| format!("{delay_ms}-{index}")));
+        let mut lines = vec![module.clone(), create_step("unfinished", "toolbox", "sum", &[])];
+        for text in &texts {
+            // Each output is charged only together with its input.
+            let input = format!("input-{text}");
+            lines.push(create_step(&input, "toolbox", &format!("echo {input}"), &[]));
+            lines.push(create_step(text, "toolbox", &format!("echo {text}"), &[&input]));
+        }
+        let job = cluster.submit_graph(&parse_graph(&lines), JobOptions::default()).await;
+        sleep(Duration::from_millis(delay_ms)).await;
+        cluster.get_gateway().jobs.cancel_job(TENANT, job).await.unwrap();
+        let status = cluster.wait_for_report(job).await.status;
+        assert_eq!(status.state, JobState::Cancelled);
+        sleep(Duration::from_secs(2)).await;
+        let mut readable_count = 0;
+        for hash in texts.iter().map(|text| Kind::Blob.hash_bytes(text.as_bytes())) {
+            readable_count += u64::from(is_readable(cluster.get_gateway(), hash).await);
+        }
+        assert!(
+            status.totals.execution_count >= 2 * readable_count,
+            "delay_ms = {delay_ms}, readable_count = {readable_count}: {status:?}"
+        );
+        total_readable_count += readable_count;
+    }
+    assert!(total_readable_count > 0, "every job was cancelled before its first output");
+}
+
+#[tokio::test(start_paused = true)]
+async fn cancelled_job_pays_for_each_readable_output() {
+    assert_readable_outputs_are_paid(|_| {}).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn cancelled_partitioned_job_pays_for_each_readable_output() {
+    assert_readable_outputs_are_paid(partition_every_job).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn unexecuted_step_is_found_before_and_after_the_cancellation() {
+    for configure in [partition_every_job as fn(&mut _), |_| {}] {
+        let (mut cluster, engines) = start_faulty_cluster(configure).await;
+        set_refusal(&engines, |_| true);
+        let graph = parse_graph(&[
+            cluster.upload_module("toolbox").await,
+            create_step("first", "toolbox", "sum 41", &[]),
+            create_step("last", "toolbox", "increment", &["first"]),
+        ]);
+        let job = cluster.submit_graph(&graph, JobOptions::default()).await;
+        let (jobs, computation) = (&cluster.get_gateway().jobs, graph.compute_hashes()[1]);
+        assert_eq!(jobs.describe_step(TENANT, computation).await.unwrap().1, 1);
+        jobs.cancel_job(TENANT, job).await.unwrap();
+        assert_eq!(cluster.wait_for_report(job).await.status.state, JobState::Cancelled);
+        set_refusal(&engines, |_| false);
+        let status = jobs.verify_step(TENANT, computation, true).await.unwrap().status;
+        assert!(matches!(status, AnswerStatus::Ok(_)), "{status:?}");
+        let unknown_hash = Kind::Blob.hash_bytes(b"unknown");
+        let status = jobs.evaluate_step(TENANT, unknown_hash).await.unwrap().status;
+        assert_eq!(status, AnswerStatus::NotFound);
+    }
+}
