@@ -23,5 +23,5 @@ Only a deletion whose epoch is still current does so. Every confirmed deletion e
 
 ## Cost
 
-A deletion of such a blob that another removal overtakes reports `kept`, and the next `delete` succeeds. If the log has lost the
-confirmed deletion too, its delayed attempt looks like a new one. A tree's upload is protected by its root, which is lost with the log.
+A deletion of such a blob that another removal overtakes reports `kept`, and the next `delete` succeeds. The loss of the
+confirmed deletion itself has [another fix](delayed-deletion-takes-upload-after-rollback.md). A tree's upload is protected by its root, which is lost with the log.

@@ -15,7 +15,7 @@ The independent tests saw these once, or found them by reading. Each needs a scr
   had one difference, [in `arccosh`](../bugs/arccosh-of-negative-number.md). A zero from `floor_divide` is always positive, and NumPy's may be negative.
 - A restart drops the test of a doubted node that is down. Its earlier results are still reviewed.
 - In a user's function, NaN becomes 0 as an integer, and so does a negative float as `uint8`. NumPy leaves both undefined.
-- After a rollback, a delayed deletion may take a later upload if the log has lost that deletion itself, or the uploaded tree's root
+- After a rollback, a delayed deletion may take a later upload of a tree if the log has lost that tree's root
   ([why](../bugs/delayed-deletion-after-lost-epochs.md)).
 
 ## Hangs, refusals and costs

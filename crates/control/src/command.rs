@@ -235,6 +235,10 @@ pub enum Command {
     },
     /// A node proposes this for itself. A damaged table counts as a lost disk until it is repaired.
     RecordDamage(hashfold_model::DiskId),
+    /// The first command of a leader whose election may have lost committed entries.
+    BeginGeneration {
+        nonce: u32,
+    },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

@@ -139,7 +139,7 @@ impl Client {
                         && attempt_count < MAX_UPLOAD_ATTEMPT_COUNT => {}
                 result => return result,
             }
-            epoch.fetch_max(self.get_removal_epoch().await?, Relaxed);
+            epoch.store(self.get_removal_epoch().await?, Relaxed);
         }
     }
 }

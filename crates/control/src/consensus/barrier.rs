@@ -3,7 +3,8 @@
 //! A committed entry is in the log of a member of any majority. So once the local log is as up to
 //! date as the logs of a majority, it holds that entry. This needs no leader, and up to 8 voters
 //! always try it first. More ask the leader first, a large cluster asks it while there is one, and
-//! above 64 voters a barrier waits for one.
+//! above 64 voters a barrier waits for one. A restarted node counts only once it has met a leader,
+//! which begins a new generation if that node's disk may have lost entries.
 //!
 //! Callers take increasing tickets, and one query serves every ticket taken before it started.
 
@@ -112,6 +113,10 @@ impl Consensus {
             if self.barrier.query.is_none() {
                 self.start_query();
             }
+            let (is_restarted, last_position) = (self.is_restarted(), self.get_last_position());
+            if let Some(query) = self.barrier.query.as_mut().filter(|_| !is_restarted) {
+                query.last_positions.entry(self.disk).or_insert(last_position);
+            }
             let Some(position) = self.find_barrier_position() else { break };
             self.complete_query(position);
         }
@@ -148,7 +153,7 @@ impl Consensus {
             retry_at: now,
             attempt_count: 0,
             asked_term: 0,
-            last_positions: BTreeMap::from([(self.disk, self.get_last_position())]),
+            last_positions: BTreeMap::new(),
             read_index: None,
         });
     }

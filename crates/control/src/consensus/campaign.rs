@@ -21,6 +21,7 @@ const MAX_RANKED_ATTEMPT_COUNT: u32 = 4;
 /// One round of pre-votes or of votes.
 pub struct Campaign {
     pub replied_peers: Set<NodeIndex>,
+    pub has_restarted_voter: bool,
     retry_at: Instant,
     retry_interval: Duration,
     has_requested_entries: bool,
@@ -32,6 +33,7 @@ impl Consensus {
         let retry_interval = self.timeouts.campaign_spacing;
         self.campaign = Some(Campaign {
             replied_peers: Set::default(),
+            has_restarted_voter: false,
             retry_at: self.now + retry_interval * 2,
             retry_interval,
             has_requested_entries: false,
@@ -72,6 +74,7 @@ impl Consensus {
             return;
         };
         campaign.replied_peers.insert(from);
+        campaign.has_restarted_voter |= reply.is_restarted && !reply.is_rejection;
         let has_longer_log = reply.kind == RaftKind::PreVoteReply
             && reply.is_rejection
             && reply.term == self.raft.term;

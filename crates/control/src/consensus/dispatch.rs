@@ -76,6 +76,7 @@ impl Consensus {
             Body::Entries { after, entries, commit } => self.handle_entries(after, entries, commit),
             Body::Heartbeat(heartbeat) => self.handle_heartbeat(from, heartbeat),
             Body::HeartbeatReply(reply) => self.handle_heartbeat_reply(from, reply),
+            Body::LastPosition { .. } if self.is_restarted() => {}
             Body::LastPosition { query_id } => {
                 let position = self.get_last_position();
                 self.send_message(from.0, Body::LastPositionReply { query_id, position });

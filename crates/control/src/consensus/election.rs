@@ -99,6 +99,11 @@ impl Consensus {
         election.postponement_limit = None;
     }
 
+    /// Whether this process has started from a saved log, and has neither followed a leader nor led.
+    pub(super) fn is_restarted(&self) -> bool {
+        !self.is_new_disk && self.find_latest_leader().is_none()
+    }
+
     /// The leader, alive or not, whose successors campaign next.
     pub fn find_latest_leader(&self) -> Option<NodeIndex> {
         let last_leader = self.election.last_leader.map(|(node, _)| node);

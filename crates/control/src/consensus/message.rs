@@ -168,6 +168,8 @@ pub struct RaftMessage {
     pub commit: Position,
     pub is_rejection: bool,
     pub rejection_hint: u64,
+    /// The sender has followed no leader since its restart, so its disk may be an old copy.
+    pub is_restarted: bool,
     pub entries: Vec<Entry>,
 }
 

@@ -34,12 +34,13 @@ pub use message::Packet;
 pub use persistence::{LogUpdate, LogWrite};
 pub use saved_state::{Location, SavedState};
 
-use crate::entry::Position;
+use crate::Command;
+use crate::entry::{Position, Proposal};
 use crate::join::Application;
 use crate::log_space::LogSpace;
 use crate::options::{Timeouts, Tuning};
 use crate::state::{Configuration, Membership, State};
-use hashfold_model::{DiskId, NodeIndex, Set};
+use hashfold_model::{DiskId, NodeIndex, Set, wire};
 use hashfold_transport::FencingToken;
 use message::{Body, Envelope};
 use raft::StateRole;
@@ -98,6 +99,7 @@ pub struct Consensus {
     state: State,
     configuration: Configuration,
     timeouts: Timeouts,
+    is_new_disk: bool,
     is_table_complete: bool,
     is_cut_off: bool,
     local_space: Option<LogSpace>,
@@ -165,6 +167,7 @@ impl Consensus {
             configuration,
             timeouts: Timeouts::new(0, &options.tuning),
             tuning: options.tuning,
+            is_new_disk: is_new,
             is_table_complete: false,
             is_cut_off: false,
             local_space: None,
@@ -409,11 +412,20 @@ impl Consensus {
                 let period_count = silence.div_duration_f64(self.timeouts.heartbeat_interval);
                 detector.add_silence(node, period_count as u32);
             }
+            let mut has_restarted_voter = self.is_restarted();
             if let Some(campaign) = self.campaign.take() {
+                has_restarted_voter |= campaign.has_restarted_voter;
                 detector.restrict_relays(&campaign.replied_peers);
             }
             let first_position = self.get_last_position();
-            self.leadership = Some(leader::Leadership::new(self.now, first_position, detector));
+            let mut leadership = leader::Leadership::new(self.now, first_position, detector);
+            if has_restarted_voter {
+                let nonce = self.stamp.process_nonce.wrapping_add(self.raft.term as u32);
+                let command = wire::encode(&Command::BeginGeneration { nonce }).into();
+                let proposal = Proposal { proposer: self.disk.0, id: self.allocate_id(), command };
+                leadership.queue_proposals(self.now, vec![proposal]);
+            }
+            self.leadership = Some(leadership);
         } else if !is_leader && self.leadership.take().is_some() {
             let successor = decode_id(self.raft.leader_id);
             tracing::info!(term = self.raft.term, ?successor, "stepped down");

@@ -147,7 +147,7 @@ impl Consensus {
             if let Some(&offset) = offsets.get(&key) {
                 let (_, (targets, _)): &mut (_, Outgoing) = &mut broadcasts[offset];
                 targets.push(disk.0);
-            } else if let Some(imported) = import_message(&message) {
+            } else if let Some(imported) = import_message(&message, self.is_restarted()) {
                 offsets.insert(key, broadcasts.len());
                 let is_early = message.msg_type == MessageType::MsgAppend
                     && message.term == self.persistence.synced_ballot.0;

@@ -293,7 +293,7 @@ pub fn export_message(from: DiskId, message: RaftMessage) -> Message {
 }
 
 /// `None` for the message types that this crate replaces.
-pub fn import_message(message: &Message) -> Option<RaftMessage> {
+pub fn import_message(message: &Message, is_restarted: bool) -> Option<RaftMessage> {
     let (kind, _) = MESSAGE_TYPES.iter().find(|(_, msg_type)| *msg_type == message.msg_type)?;
     Some(RaftMessage {
         kind: *kind,
@@ -302,6 +302,7 @@ pub fn import_message(message: &Message) -> Option<RaftMessage> {
         commit: Position { term: message.commit_term, index: message.commit },
         is_rejection: message.reject,
         rejection_hint: message.reject_hint,
+        is_restarted,
         entries: message.entries.iter().map(import_entry).collect(),
     })
 }

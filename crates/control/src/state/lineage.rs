@@ -62,7 +62,8 @@ impl State {
 
     pub(crate) fn has_removals(&self, tenant: TenantId) -> bool {
         let restore_count = self.lineage.skipped_epochs.get(&tenant).map_or(0, |s| s.0.len());
-        let skipped_count = restore_count as u64 * SKIPPED_EPOCH_COUNT;
+        let skipped_count = restore_count as u64 * SKIPPED_EPOCH_COUNT
+            + self.generations.count_empty_epochs(tenant);
         self.get_tenant(tenant).is_ok_and(|entry| entry.deletion_epoch > skipped_count)
     }
 

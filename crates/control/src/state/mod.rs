@@ -10,6 +10,7 @@ mod bypassed_holders;
 mod capacities;
 mod drains;
 mod earlier_stability;
+mod generations;
 mod history;
 mod job_shares;
 mod jobs;
@@ -37,6 +38,7 @@ mod weights;
 pub use admission::SpecOptions;
 pub use drains::{DrainState, MembershipCommand};
 pub use earlier_stability::EarlierStability;
+pub use generations::EpochToken;
 pub use history::{History, HistoryPoint};
 pub use job_shares::{Share, ShareCommand, Shares};
 pub use lineage::SkippedEpochs;
@@ -121,6 +123,7 @@ pub struct State {
     pub unlogged_regrant_epochs: Option<Arc<BTreeMap<TenantId, u64>>>,
     /// The bypassed holders that are about to leave that set, each with the entry that began this.
     pub recovering_holders: Arc<BTreeMap<NodeIndex, u64>>,
+    pub generations: Arc<generations::Generations>,
 }
 
 /// The entry could not be applied on this node. Applying it again to the earlier state is safe.
@@ -238,7 +241,7 @@ impl State {
                     self.record_new_holders(&previous_membership, records)?;
                 }
             }
-            self.record_member_changes(&previous_membership);
+            self.record_member_changes(&previous_membership, entry.get_format_version());
             self.reassign_jobs();
         }
         Ok(results)
@@ -323,6 +326,9 @@ impl<'a, R: Records> Transaction<'a, R> {
                 self.state.set_monthly_limit(tenant, limit)?
             }
             Command::RecordRestart { disk, stamp } => self.state.record_restart(disk, stamp),
+            Command::BeginGeneration { nonce } => {
+                Arc::make_mut(&mut self.state.generations).begin_generation(nonce)
+            }
             Command::ReplaceQuotaVersion { tenant, version } => {
                 self.state.replace_quota_version(tenant, version)?
             }

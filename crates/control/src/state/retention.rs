@@ -55,6 +55,8 @@ pub enum RetentionCommand {
     AddBorrowings { epoch: u64, hashes: Vec<Hash> },
     /// States that `AddRegrants` lists every object that was granted again after a tombstone above `epoch`.
     LimitUnloggedRegrants { epoch: u64 },
+    /// Ends the tenant's epoch, unless it has entered the log's generation already.
+    EnterGeneration,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -102,7 +104,7 @@ fn compute_deadline_ms(clock_ms: u64, duration_ms: u64) -> u64 {
 }
 
 impl State {
-    fn edit_retention(&mut self, tenant: TenantId) -> &mut TenantRetention {
+    pub(super) fn edit_retention(&mut self, tenant: TenantId) -> &mut TenantRetention {
         Arc::make_mut(Arc::make_mut(&mut self.retention).tenants.entry(tenant).or_default())
     }
 
@@ -151,6 +153,7 @@ impl<R: Records> Transaction<'_, R> {
                 retention.tree_root_count += 1;
                 self.merge_rows(tenant, [(key, Value::TreeRoot(root))])
             }
+            RetentionCommand::EnterGeneration => self.enter_generation(tenant),
             RetentionCommand::EndMigration => {
                 retention.has_migrated = true;
                 Ok(())

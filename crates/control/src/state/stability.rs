@@ -47,15 +47,22 @@ impl State {
         }
     }
 
-    pub(super) fn record_member_changes(&mut self, previous: &Membership) {
+    pub(super) fn record_member_changes(&mut self, previous: &Membership, format_version: u8) {
         let Some(stability) = &mut self.stability else {
             return self.record_earlier_changes(previous);
         };
+        let has_handed_off = |node| self.drains.get(&node).is_some_and(|d| d.has_handed_off);
+        let mut previous_members = previous.list_members();
+        // An empty member's failure needs no repair, and it must not become a candidate that is silent.
+        for old in previous_members.iter_mut().filter(|_| format_version >= 7) {
+            let is_down = self.membership.members.get(&old.index).is_some_and(|new| !new.is_up);
+            old.is_up &= !(is_down && has_handed_off(old.index));
+        }
         Arc::make_mut(stability).record_changes(
             self.membership.version,
-            &previous.list_members(),
+            &previous_members,
             &self.membership.list_members(),
-            |node| self.drains.get(&node).is_some_and(|drain| drain.has_handed_off),
+            has_handed_off,
         );
     }
 }

@@ -53,6 +53,10 @@ impl State {
             pending_deletion: None,
         };
         Arc::make_mut(&mut self.tenants).push(Arc::new(tenant));
+        // Only entries of format 7 begin generations, and earlier checkpoints have no such record.
+        if *self.generations != Default::default() {
+            Arc::make_mut(&mut self.generations).add_tenant(id);
+        }
     }
 
     pub(crate) fn get_quota_version(&self, tenant: TenantId) -> u64 {

@@ -13,7 +13,6 @@ use hashfold_client::api::{
     BucketLeaseRequest, BucketListRequest, BucketObject, BucketPage, BucketReadRequest,
     BucketWriteRequest, ErrorCode, MAX_BUCKET_BATCH_LENGTH, ObjectRecord,
 };
-use hashfold_node::Uploader;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 const MAX_READ_BYTES: u64 = 16 << 20;
@@ -114,7 +113,7 @@ async fn ingest_bucket_objects(
     check_batch(&objects)?;
     let bucket = gateway.buckets.open_bucket(bucket)?;
     let _permits = gateway.buckets.acquire_permits(caller.tenant).await;
-    let uploader = Uploader { tenant: caller.tenant, is_input, client_epoch: epoch };
+    let uploader = super::uploads::create_uploader(caller.tenant, Some(is_input), epoch);
     let handles = gateway.ingest_objects(uploader, &bucket, &objects, position).await?;
     Ok(Json(handles.into_iter().map(Into::into).collect()))
 }

@@ -9,6 +9,7 @@ use axum::{Json, body::Body, extract::State};
 use hashfold_client::api::{
     DeletionRecord, DeletionState, EpochRecord, ErrorCode, ReleaseRecord, StorageRecord, binary,
 };
+use hashfold_control::EpochToken;
 use hashfold_model::{Hash, JobId};
 use hashfold_node::DeletionStatus;
 use serde::Deserialize;
@@ -50,14 +51,14 @@ struct DeletionParameters {
     epoch: Option<u64>,
 }
 
-/// Get the number of the tenant's deletions and releases that have ended
+/// Get a number that orders an upload or a deletion with the tenant's later requests
 #[utoipa::path(get, path = "/v1/storage/epoch", responses((status = 200, body = EpochRecord)))]
 async fn get_removal_epoch(
     State(gateway): State<Gateway>,
     caller: Caller,
 ) -> Result<Json<EpochRecord>> {
-    let epoch = gateway.node.retention.read_removal_epoch(caller.tenant).await;
-    Ok(Json(EpochRecord { epoch: epoch.map_err(ApiError::from_unavailability)? }))
+    let token = gateway.node.retention.issue_epoch_token(caller.tenant).await;
+    Ok(Json(EpochRecord { epoch: token.map_err(ApiError::from_unavailability)?.0 }))
 }
 
 /// Give up a finished job's results and inputs
@@ -117,9 +118,18 @@ impl GatewayState {
         hashes: Vec<Hash>,
         DeletionParameters { recursive, epoch }: DeletionParameters,
     ) -> Result<Vec<DeletionRecord>> {
+        let (retention, tenant) = (&self.node.retention, caller.tenant);
+        let deleting = async {
+            let max_epoch = match epoch {
+                Some(token) => {
+                    Some(retention.resolve_epoch_token(tenant, EpochToken(token)).await?)
+                }
+                None => None,
+            };
+            retention.delete_uploads(tenant, hashes, recursive, max_epoch).await
+        };
         let statuses =
-            self.node.retention.delete_uploads(caller.tenant, hashes, recursive, epoch).await;
-        let statuses = statuses.map_err(|error| ApiError::from_job_error(error, "the tenant"))?;
+            deleting.await.map_err(|error| ApiError::from_job_error(error, "the tenant"))?;
         Ok(statuses.into_iter().map(|status| create_record(self, caller, status)).collect())
     }
 }

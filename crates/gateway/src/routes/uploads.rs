@@ -10,6 +10,7 @@ use bytes::Bytes;
 use hashfold_client::api::{
     HomeRecord, HomeRequest, MAX_RESERVED_HOME_COUNT, ObjectRecord, UploadEntry, binary,
 };
+use hashfold_control::EpochToken;
 use hashfold_model::{ClusterView, Hash, Kind, Object, Position, TenantId};
 use hashfold_node::Uploader;
 use hashfold_replication::{ExpectedBlob, StoreError};
@@ -73,7 +74,12 @@ async fn put_blob(
     Ok(Json(gateway.upload_blob(uploader, position, expected, chunks).await?.into()))
 }
 
-fn create_uploader(tenant: TenantId, input: Option<bool>, client_epoch: Option<u64>) -> Uploader {
+pub(super) fn create_uploader(
+    tenant: TenantId,
+    input: Option<bool>,
+    epoch: Option<u64>,
+) -> Uploader {
+    let client_epoch = epoch.map(|token| EpochToken(token).get_epoch());
     Uploader { tenant, is_input: input == Some(true), client_epoch }
 }
 

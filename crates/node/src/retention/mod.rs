@@ -12,6 +12,7 @@ mod classification;
 mod decision;
 mod earlier_regrants;
 mod evaluations;
+mod generations;
 mod guard;
 mod index;
 mod maintenance;

@@ -161,7 +161,7 @@ impl Retention {
         uploader: Uploader,
         hashes: impl IntoIterator<Item = Hash>,
     ) -> Result<RemovalGuard, StoreError> {
-        let epoch = self.read_removal_epoch(uploader.tenant).await.map_err(convert_error)?;
+        let epoch = self.read_upload_epoch(uploader.tenant).await.map_err(convert_error)?;
         let guard = RemovalGuard { tenant: uploader.tenant, epoch };
         self.check_client_epoch(uploader, guard, hashes).map(|()| guard)
     }
@@ -174,7 +174,8 @@ impl Retention {
         hashes: impl IntoIterator<Item = Hash>,
     ) -> Result<RemovalGuard, StoreError> {
         let guard = RemovalGuard::new(self, uploader.tenant);
-        match uploader.client_epoch.is_some_and(|epoch| epoch <= guard.epoch) {
+        let has_reached_epoch = uploader.client_epoch.is_some_and(|epoch| epoch <= guard.epoch);
+        match has_reached_epoch && self.control.is_in_generation(uploader.tenant) {
             true => self.check_client_epoch(uploader, guard, hashes).map(|()| guard),
             false => self.create_upload_guard(uploader, hashes).await,
         }
@@ -398,7 +399,7 @@ impl Retention {
         let state = if uploader.is_input { GrantState::Input } else { GrantState::Uploaded };
         let finding = self.replication.find_uploaded_objects(tenant, hashes, state, confirms_all);
         let (mut uploaded_hashes, epoch) =
-            tokio::join!(biased; finding, self.read_removal_epoch(tenant));
+            tokio::join!(biased; finding, self.read_upload_epoch(tenant));
         let epoch = epoch?;
         if !uploader.is_input && !uploaded_hashes.is_empty() {
             self.renew_uploads(RemovalGuard { tenant, epoch }, &mut uploaded_hashes).await?;

@@ -729,3 +729,30 @@ async fn a_second_wait_recomputes_results_whose_lost_input_was_uploaded_again() 
     cluster.wait_for_report(report.status.job).await;
     assert_eq!(count_lost_results(&cluster), 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn three_drained_nodes_that_stop_hide_no_record() {
+    let mut cluster = Cluster::start(8).await;
+    let hashes = Vec::from_iter(upload_inputs(&mut cluster, 100).await.into_iter().map(|i| i.1));
+    let (control, drained_nodes) = (cluster.nodes[&0].control().clone(), [5, 6, 7]);
+    for node in drained_nodes {
+        control.propose(hashfold_control::Command::Drain { node }).await.unwrap();
+    }
+    let get_view = || control.subscribe_view().borrow().clone();
+    wait_until("the drains are complete", async || {
+        let is_empty = |node| control.find_drain_state((node, 0)).unwrap().has_handed_off;
+        drained_nodes.into_iter().all(is_empty) && get_view().stability().is_confirmed()
+    })
+    .await;
+    drained_nodes.into_iter().for_each(|node| cluster.crash_node(node));
+    let are_down = async || drained_nodes.iter().all(|node| !get_view().is_up(*node));
+    wait_until("the drained nodes are down", are_down).await;
+
+    let storage = &cluster.nodes[&0].storage;
+    assert!(storage.locate_or_restore_objects(TENANT, &hashes).await.iter().all(Result::is_ok));
+    let unknown_hashes = Vec::from_iter(hashes.iter().map(|hash| Hash(hash.0.map(|byte| !byte))));
+    let results = storage.locate_or_restore_objects(TENANT, &unknown_hashes).await;
+    assert!(results.iter().all(|result| *result == Err(LocateError::NotFound)));
+    let live_nodes = hashfold_model::Set::from_iter(0..5);
+    assert!(hashfold_replication::Replication::has_all_records_on(&get_view(), &live_nodes));
+}

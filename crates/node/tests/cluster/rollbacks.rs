@@ -2,9 +2,9 @@
 
 use crate::deletion::{create_directory, delete_object, is_readable, put_objects};
 use crate::harness::{Cluster, TENANT, create_step};
-use hashfold_control::DirectoryCopy;
-use hashfold_model::Object;
-use hashfold_node::DeletionStatus;
+use hashfold_control::{DirectoryCopy, EpochToken};
+use hashfold_model::{Hash, Object};
+use hashfold_node::{DeletionStatus, JobError, Node};
 use hashfold_transport::Tasks;
 use std::ops::Range;
 use std::sync::Arc;
@@ -129,4 +129,88 @@ async fn a_delayed_deletion_spares_an_upload_from_an_epoch_that_the_log_has_lost
         assert!(is_readable(node, hash).await);
         assert_eq!(delete_object(node, hash).await, DeletionStatus::Deleted);
     }
+}
+
+async fn delete_with_token(
+    node: &Node,
+    hash: Hash,
+    token: EpochToken,
+) -> Result<DeletionStatus, JobError> {
+    let max_epoch = node.retention.resolve_epoch_token(TENANT, token).await?;
+    Ok(node.retention.delete_uploads(TENANT, vec![hash], false, Some(max_epoch)).await?[0].1)
+}
+
+/// When the client of a deletion that a rollback loses has read its epoch.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum TokenTime {
+    BeforeCopy,
+    /// After a further lost deletion, under the same leader as before the copy.
+    AfterCopy,
+    /// After the election of a restarted majority, which is lost too.
+    AfterElection,
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delayed_deletion_spares_a_later_upload_although_the_log_has_lost_its_first_attempt() {
+    let objects = create_directory(&[Object::from_blob("a")]);
+    let times = [TokenTime::BeforeCopy, TokenTime::AfterCopy, TokenTime::AfterElection];
+    for (time, object_count) in times.into_iter().flat_map(|time| [(time, 1), (time, 2)]) {
+        let (mut cluster, objects) = (Cluster::start(5).await, &objects[..object_count]);
+        let hash = put_objects(cluster.get_gateway(), objects).await;
+        let mut token = cluster.get_gateway().retention.issue_epoch_token(TENANT).await.unwrap();
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(cluster.get_gateway().control().get_status().leader, Some(0));
+        cluster.crash_node(2);
+        let snapshot = cluster.get_disk(2).take_snapshot();
+        // Two nodes miss the later sync counts of node 2.
+        [3, 4].into_iter().for_each(|node| cluster.network.isolate_node(node));
+        match time {
+            TokenTime::AfterCopy => cluster.start_node(2).await,
+            _ => restart_nodes(&mut cluster, 0..3).await,
+        }
+        let node = cluster.nodes[&0].clone();
+        node.control().wait_until_ready().await;
+        if time != TokenTime::BeforeCopy {
+            node.retention
+                .delete_uploads(TENANT, vec![Hash::default()], false, None)
+                .await
+                .unwrap();
+            token = node.retention.issue_epoch_token(TENANT).await.unwrap();
+        }
+        assert_eq!(delete_with_token(&node, hash, token).await.unwrap(), DeletionStatus::Deleted);
+        drop(node);
+        restart_nodes(&mut cluster, 0..0).await;
+        cluster.get_disk(2).roll_back(&snapshot);
+        cluster.network.heal();
+        restart_nodes(&mut cluster, 2..5).await;
+
+        // The upload does not wait for the election itself.
+        let node = cluster.get_gateway();
+        node.control().wait_until_ready().await;
+        assert!(!node.control().get_retention_status(TENANT).has_removals, "no entry is lost");
+        put_objects(node, objects).await;
+        match delete_with_token(node, hash, token).await {
+            Ok(DeletionStatus::UploadedLater) if time != TokenTime::AfterElection => {}
+            Err(JobError::Refused(_)) if time == TokenTime::AfterElection => {}
+            result => panic!("{result:?}; {time:?}, object_count = {object_count}"),
+        }
+        assert!(is_readable(node, hash).await);
+        let token = node.retention.issue_epoch_token(TENANT).await.unwrap();
+        assert_eq!(delete_with_token(node, hash, token).await.unwrap(), DeletionStatus::Deleted);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deletion_keeps_its_token_through_restarts_and_uploads_of_other_objects() {
+    let mut cluster = Cluster::start(5).await;
+    let hash = put_objects(cluster.get_gateway(), &[Object::from_blob("a")]).await;
+    let token = cluster.get_gateway().retention.issue_epoch_token(TENANT).await.unwrap();
+    for index in 0..3 {
+        restart_nodes(&mut cluster, 0..5).await;
+        cluster.wait_until_ready().await;
+        put_objects(cluster.get_gateway(), &[Object::from_blob(index.to_string())]).await;
+    }
+    let node = cluster.get_gateway();
+    assert!(!node.control().get_retention_status(TENANT).has_removals);
+    assert_eq!(delete_with_token(node, hash, token).await.unwrap(), DeletionStatus::Deleted);
 }

@@ -67,7 +67,7 @@ fn candidate_that_counts_only_the_old_voters_gets_no_vote_and_withdraws() {
 
     voter.handle_disconnection(0);
     candidate.step_raft(create_message(MessageType::MsgHup, candidate.disk, 0));
-    let request = import_message(&create_vote_request(&candidate.raft, voter.disk)).unwrap();
+    let request = import_message(&create_vote_request(&candidate.raft, voter.disk), false).unwrap();
     assert_eq!(request.kind, RaftKind::PreVote);
     voter.handle_packet(1, Packet::Direct(candidate.create_envelope(Body::Raft(request))));
     assert!(voter.raft.msgs.is_empty());
