@@ -72,6 +72,12 @@ pub fn format_page_name(id: FileId) -> String {
     format!("pages/{id:032x}")
 }
 
+/// The file lists the catalog's keys for `manifest_count` manifests, of which the last has `hash`. Only
+/// the writer reads it, and does without a missing one.
+pub fn format_summary_name(hash: Hash, manifest_count: u64) -> String {
+    format!("summaries/{hash}-{manifest_count}")
+}
+
 pub fn format_part_name(id: FileId, part_index: u64) -> String {
     format!("objects/{id:032x}-{part_index}")
 }

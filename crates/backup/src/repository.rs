@@ -10,7 +10,7 @@ use hashfold_transport::Tasks;
 use serde::{Serialize, de::DeserializeOwned};
 use std::sync::Arc;
 
-const CONCURRENT_READ_COUNT: usize = 8;
+pub const CONCURRENT_READ_COUNT: usize = 8;
 const PROBE_NAME: &str = "conditional-write-probe";
 
 /// The keys below one prefix of a bucket.
@@ -141,15 +141,25 @@ impl Repository {
     pub async fn visit_pages<F: Future<Output = Result<()>>>(
         &self,
         manifest_count: u64,
+        visit: impl FnMut(Page) -> F,
+    ) -> Result<Option<Head>> {
+        self.visit_pages_after(None, manifest_count, visit).await
+    }
+
+    /// Like [`Self::visit_pages`], for the manifests that follow `head`.
+    pub async fn visit_pages_after<F: Future<Output = Result<()>>>(
+        &self,
+        mut head: Option<Head>,
+        manifest_count: u64,
         mut visit: impl FnMut(Page) -> F,
     ) -> Result<Option<Head>> {
         let read_manifest = |sequence_number| async move {
             let name = format_manifest_name(sequence_number);
             self.read_hashed_value::<Manifest>(&name).await.map(|value| (sequence_number, value))
         };
-        let manifests = stream::iter(1..=manifest_count).map(read_manifest);
+        let first_number = head.as_ref().map_or(0, |head| head.sequence_number) + 1;
+        let manifests = stream::iter(first_number..=manifest_count).map(read_manifest);
         let mut manifests = manifests.buffered(CONCURRENT_READ_COUNT);
-        let mut head: Option<Head> = None;
         while let Some((sequence_number, (mut manifest, hash))) = manifests.try_next().await? {
             if manifest.previous_hash != head.map(|head| head.hash).unwrap_or_default() {
                 let name = format_manifest_name(sequence_number);

@@ -6,6 +6,7 @@
 
 mod catalog;
 mod objects;
+mod summaries;
 
 use crate::collector::{Collector, Cursors};
 use crate::format::{FileId, Manifest, Page, format_page_name};
@@ -65,7 +66,7 @@ impl<'a> Session<'a> {
         let manifest_count = repository.count_manifests().await?;
         repository.check_writer(manifest_count, backup.control.get_cluster_id()).await?;
         let catalog = Catalog::create(&backup.options).await?;
-        let head = repository.visit_pages(manifest_count, |page| catalog.add_page(page)).await?;
+        let head = catalog.load_manifests(&repository, manifest_count).await?;
         let saved_log_index = head.as_ref().map_or(0, |head| head.manifest.log_index);
         let mut session = Self {
             backup,
@@ -185,7 +186,8 @@ impl<'a> Session<'a> {
         let hash = self.backup.retry_request(append).await.ok_or_else(|| {
             BackupError::Unavailable(format!("another node has written manifest {number}"))
         })?;
-        self.head = Some(Head::new(number, hash, manifest));
+        let head = self.head.insert(Head::new(number, hash, manifest));
+        self.catalog.save_summaries(&self.repository, head).await;
         Ok(())
     }
 }

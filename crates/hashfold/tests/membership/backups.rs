@@ -293,6 +293,38 @@ fn a_backup_that_lacks_records_is_not_current_and_a_damaged_one_is_refused() {
     }
 }
 
+#[test]
+fn a_restarted_driver_reads_few_manifests_and_uploads_no_object_again() {
+    let bucket = Bucket::start();
+    let (source, mut hashes) = (bucket.start_cluster(1), Vec::new());
+    bucket.run_command(&source, &["backup", "start", URL]).expect_status(0);
+    // Each upload takes at least one manifest. The second driver completes a block of the first.
+    for seeds in [0..45, 45..100] {
+        for seed in seeds {
+            hashes.push(put_bytes(&source, &generate_bytes(1000, seed)));
+            wait_until_current(&source);
+        }
+        source.kill_all_nodes();
+        bucket.server.take_requests();
+        source.start_node(0, &bucket.list_variables());
+        wait_until_current(&source);
+        let requests = bucket.server.take_requests();
+        let count = |prefix| requests.iter().filter(|head| head.starts_with(prefix)).count();
+        assert_eq!(count("PUT /data/backup/objects/"), 0);
+        assert!(count("GET /data/backup/summaries/") > 0);
+        let read_manifests = requests.iter().filter_map(|head| head.lines().next());
+        let read_manifests =
+            read_manifests.filter(|l| l.starts_with("GET /data/backup/manifests/"));
+        let read_count = std::collections::BTreeSet::from_iter(read_manifests).len();
+        assert!(read_count < 45, "the driver has read {read_count} manifests");
+    }
+    let restored = bucket.restore_cluster(&source, 1, &[URL]);
+    for seed in [0, 40, 99] {
+        let output = restored.expect_success(&["get", &hashes[seed]]);
+        assert_eq!(output.stdout, generate_bytes(1000, seed as u64));
+    }
+}
+
 /// The nodes of an interrupted `cluster up` keep running.
 #[test]
 fn a_restore_is_repeated_beside_its_own_nodes_but_not_beside_others() {
