@@ -1,10 +1,11 @@
 //! What packs restore after the loss of a minority, and at what cost.
 
 use crate::deletion::{count_copies, is_readable};
+use crate::faulty_engine::{set_refusal, start_faulty_nodes};
 use crate::harness::{Cluster, TENANT, create_step, parse_graph};
 use futures::future::join_all;
 use hashfold_control::{Attachment, Command, JobSpec};
-use hashfold_model::{Hash, JobId, Object, wire};
+use hashfold_model::{Hash, JobId, NodeIndex, Object, wire};
 use hashfold_node::{AnswerStatus, JobOptions};
 use hashfold_replication::Grant;
 use hashfold_store::Disk;
@@ -221,8 +222,16 @@ async fn packs_restore_only_those_inputs_that_no_deletion_of_format_1_can_have_t
     assert_eq!(count_readable_objects(&cluster, kept).await, kept.len());
 }
 
+async fn restart_with_damaged_file(cluster: &mut Cluster, node: NodeIndex, file_name: &str) {
+    cluster.crash_node(node);
+    let file = cluster.get_disk(node).open_file(file_name).unwrap().unwrap();
+    let garbage = vec![0xAA; file.get_length().unwrap() as usize - 1000];
+    file.write_at(1000, &garbage).and_then(|()| file.sync()).unwrap();
+    cluster.start_node(node).await;
+}
+
 /// Damages `file_name` on one node and destroys two others, which the loss registry counts as no loss.
-async fn check_wait_beside_damaged_file(file_name: &str, selects_report_holders: bool) {
+async fn check_wait_beside_damaged_file(file_name: &str) {
     let mut cluster = Cluster::start(7).await;
     let mut lines = vec![cluster.upload_module("toolbox").await];
     lines.extend((0..300).map(|index| {
@@ -234,25 +243,8 @@ async fn check_wait_beside_damaged_file(file_name: &str, selects_report_holders:
     cluster.wait_for_report(job).await;
     sleep(Duration::from_secs(5)).await;
 
-    let mut nodes = vec![4, 5, 6];
-    if selects_report_holders {
-        let control = cluster.get_gateway().control();
-        let report = control.get_job(job).unwrap().unwrap().end.unwrap().report;
-        let position = report.find_stored_hash().unwrap().get_prefix();
-        nodes = control.subscribe_view().borrow().select_holders(position).to_vec();
-        // A crash empties the caches, which have the report too.
-        for node in 0..7 {
-            cluster.crash_node(node);
-            cluster.start_node(node).await;
-            cluster.wait_until_ready().await;
-        }
-    }
-    nodes[1..].iter().for_each(|node| cluster.destroy_node(*node));
-    cluster.crash_node(nodes[0]);
-    let file = cluster.get_disk(nodes[0]).open_file(file_name).unwrap().unwrap();
-    let garbage = vec![0xAA; file.get_length().unwrap() as usize - 1000];
-    file.write_at(1000, &garbage).and_then(|()| file.sync()).unwrap();
-    cluster.start_node(nodes[0]).await;
+    [5, 6].into_iter().for_each(|node| cluster.destroy_node(node));
+    restart_with_damaged_file(&mut cluster, 4, file_name).await;
     sleep(Duration::from_secs(3)).await;
 
     let waiting = async {
@@ -272,15 +264,50 @@ async fn check_wait_beside_damaged_file(file_name: &str, selects_report_holders:
 
 #[tokio::test(start_paused = true)]
 async fn wait_recomputes_outputs_whose_last_record_is_damaged() {
-    check_wait_beside_damaged_file("object_records.log", false).await;
+    check_wait_beside_damaged_file("object_records.log").await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn wait_recomputes_outputs_whose_last_copy_is_damaged() {
-    check_wait_beside_damaged_file("objects.durable.00000000.segment", false).await;
+    check_wait_beside_damaged_file("objects.durable.00000000.segment").await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn wait_rebuilds_a_report_whose_last_copy_is_damaged() {
-    check_wait_beside_damaged_file("objects.durable.00000000.segment", true).await;
+    let (mut cluster, engines) = start_faulty_nodes(7, |_| {}).await;
+    let mut lines = vec![cluster.upload_module("toolbox").await];
+    lines.extend((0..300).map(|index| {
+        create_step(&format!("output-{index}"), "toolbox", &format!("sum {index}"), &[])
+    }));
+    // A job that is accepted before its end has no pack of its report.
+    set_refusal(&engines, |request| request.application.args.join(" ") == "sum 0");
+    let job = cluster.submit_graph(&parse_graph(&lines), JobOptions::default()).await;
+    cluster.get_gateway().jobs.wait_until_accepted(TENANT, job).await.unwrap();
+    set_refusal(&engines, |_| false);
+    let expected = cluster.wait_for_report(job).await.outputs;
+    sleep(Duration::from_secs(5)).await;
+
+    let control = cluster.get_gateway().control();
+    let report = control.get_job(job).unwrap().unwrap().end.unwrap().report;
+    let position = report.find_stored_hash().unwrap().get_prefix();
+    let holders = control.subscribe_view().borrow().select_holders(position);
+    // The job's coordinator has the report in its cache.
+    restart_with_damaged_file(&mut cluster, 0, "objects.cache.00000000.segment").await;
+    cluster.wait_until_ready().await;
+    holders[1..].iter().for_each(|node| cluster.destroy_node(*node));
+    restart_with_damaged_file(&mut cluster, holders[0], "objects.durable.00000000.segment").await;
+    sleep(Duration::from_secs(3)).await;
+
+    let reader = &cluster.nodes[&(1..7).find(|node| !holders.contains(node)).unwrap()];
+    let waiting = async {
+        loop {
+            match reader.jobs.wait_for_report(TENANT, job).await {
+                Ok(report) => return report,
+                Err(_) => sleep(Duration::from_secs(1)).await,
+            }
+        }
+    };
+    let report = tokio::time::timeout(Duration::from_secs(120), waiting).await.unwrap();
+    assert_eq!(report.outputs, expected);
+    assert!(report.timeline.samples.is_empty(), "the stored report was readable");
 }
