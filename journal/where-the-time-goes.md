@@ -14,3 +14,5 @@ The second run needs only 160 machines, since it asks about the load of one mach
 5. What do fewer probes of workers, and fewer verdicts against busy nodes, each gain?
 
 The third run asks, on 499 machines again, what all changes together leave of the tail, with and without nodes down.
+
+The fourth run repeats that table for the last change, with the default release profile, and asks whether a starved host still gets its verdict.
