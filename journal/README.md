@@ -34,6 +34,7 @@ Start with [the main design decisions](design.md). [Assumptions](assumptions.md)
 - [Partitions of a run](partitions.md): imports, messages between owners, and seals.
 - [Partitions on machines](partitions-on-machines.md): three runs on 240 machines, and what their tails wait for.
 - [The tail of the nightly graph](tail.md): gatherers, balanced holders, and which handovers help.
+- [Where the time goes](where-the-time-goes.md): the full nightly graph on 499 machines, against its limit.
 - [A thousand machines](thousand-machines.md): what the engine does at that size.
 - [A worker's messages](worker-messages.md): subscriptions, homes of shards, and values across partitions.
 - [Typed aborts](typed-aborts.md): reasons instead of messages.

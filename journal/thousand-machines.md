@@ -96,6 +96,6 @@ c489607 uploaded 72 GB in 79 to 95 s here and in 147 s earlier, and the long job
   fault-free time it is 3.6, where the target is 2.9, fcf6af25 had 4.3 and c489607 6.4. Half of the steps had finished only after 48 s, and the last 1% took 11 s.
   Restoring the inputs is the probable bottleneck; this run's logs were not kept. The takeover was not timed again.
 
-**On 499 machines** the first job took 4.9 s instead of 7.1 s, and the upload 68 s instead of 103 s. The verdict on slow hosts did not remove the tail of the later jobs:
+**On 499 machines** the first job took 4.9 s instead of 7.1 s, and the upload 68 s instead of 103 s. New salts took 8.6, 9.2, 6.9 and 6.0 s, and a one-step job 64 ms. The verdict on slow hosts did not remove the tail of the later jobs:
 in all five, half of the steps had finished after 2.2 to 2.7 s, but 99% only after 3.6 to 7.0 s. The worst run is 1.34 medians. These tails were not traced.
 The 2,000,000 steps took 20 s instead of 18 s. They waited 6.0 s for the root, 90% had finished after 11.6 s, and the client returned 4.4 s after the last.

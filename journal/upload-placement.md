@@ -33,7 +33,7 @@
 
 ## Separate uploads
 
-A batch of the nightly graph has eight consecutive homes of 32 MB. With the first one drawn from hashes, the loads were Poisson distributed.
+A batch of the nightly graph had eight consecutive homes of 32 MB, and [now has four](where-the-time-goes.md#each-change). With the first one drawn from hashes, the loads were Poisson distributed.
 
 | option | verdict |
 | --- | --- |
