@@ -35,6 +35,10 @@ impl Replication {
         let state = self.begin_foreground_work();
         let (mut records, mut statuses) =
             (vec![None; keys.len()], vec![Err(Unavailable); keys.len()]);
+        // A stale list could omit a holder that receives its claims and is unlisted during the read.
+        if !state.wait_for_read_barrier().await {
+            return records.into_iter().zip(statuses).collect();
+        }
         let mut indexes = Vec::from_iter(0..keys.len() as u32);
         for _ in 0..MAX_VIEW_COUNT {
             let (router, bypassed_holders) = (state.create_router(), get_bypassed_holders());

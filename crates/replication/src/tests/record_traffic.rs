@@ -1,10 +1,12 @@
 //! The messages for records in a large cluster with a slow node. All durations are virtual.
 
 use super::cluster::*;
+use crate::ReadBarrier;
 use crate::messages::{AnnounceBacklog, ReadRecords, WriteRecords};
 use crate::records::TableId;
 use hashfold_model::{Claim, Hash, NodeIndex, StatementId, StepRecord};
 use hashfold_transport::Rpc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep};
 
@@ -131,6 +133,31 @@ async fn a_holder_that_is_listed_during_the_read_is_not_trusted() {
     };
     assert_claims_are_found(&cluster, &[key], get_list).await;
     assert_eq!(count_requests::<ReadRecords>(&cluster, SLOW_NODE), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_holder_that_is_unlisted_during_the_read_is_not_trusted() {
+    let cluster = start_cluster().await;
+    let key = write_displaced_claims(&cluster, &[SLOW_NODE]).await[0];
+    let bypassed_node = list_other_holders(&cluster, &key)[0];
+    let mut cluster = start_cluster().await;
+    let is_log_current = Arc::new(AtomicBool::new(false));
+    let barrier_flag = is_log_current.clone();
+    cluster.options.read_barrier = Some(ReadBarrier::new(move |_| {
+        barrier_flag.store(true, Ordering::Relaxed);
+        Box::pin(async { true })
+    }));
+    cluster.restart_node(0);
+    write_displaced_claims(&cluster, &[SLOW_NODE, bypassed_node]).await;
+    // The reader's log lacks the entry that lists the node, and a later entry removes it again.
+    is_log_current.store(false, Ordering::Relaxed);
+    let holders = BTreeSet::from_iter(cluster.list_expected_holders(key.get_prefix()));
+    let is_first_read = std::cell::Cell::new(true);
+    let get_list = || {
+        let is_listed = is_first_read.replace(false) && is_log_current.load(Ordering::Relaxed);
+        Arc::new(holders.iter().copied().filter(|n| is_listed || *n != bypassed_node).collect())
+    };
+    assert_claims_are_found(&cluster, &[key], get_list).await;
 }
 
 #[tokio::test(start_paused = true)]
