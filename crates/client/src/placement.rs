@@ -391,18 +391,20 @@ mod tests {
 
     #[test]
     fn homes_are_few_consecutive_workers_unless_the_upload_is_large() {
-        let view = create_view(240);
-        for (count, size, expected_count) in
-            [(240, 80 << 10, 4), (240, 4 << 20, 15), (30_720, 1, 240)]
-        {
-            let objects = create_objects(count, size, 1);
+        for (node_count, count, size, expected_count) in [
+            (64, 240, 80 << 10, 8),
+            (240, 240, 80 << 10, 4),
+            (240, 240, 4 << 20, 15),
+            (240, 30_720, 1, 240),
+        ] {
+            let (view, objects) = (create_view(node_count), create_objects(count, size, 1));
             let positions =
                 place_objects(&objects, Some(&create_chains(&objects, objects.len())), &view);
             let mut holders: Vec<_> =
                 positions.iter().map(|at| view.select_holders(*at)[0]).collect();
             holders.dedup();
             assert_eq!(holders.len(), expected_count, "{count} objects of {size} bytes");
-            assert!(holders.is_sorted_by(|first, second| (first + 1) % 240 == *second));
+            assert!(holders.is_sorted_by(|first, second| (first + 1) % node_count == *second));
         }
     }
 

@@ -325,8 +325,11 @@ impl Cluster {
                 let (control, bypass_times) = (node.control().clone(), self.bypass_times.clone());
                 tasks.spawn(async move {
                     loop {
-                        let holders = control.get_bypassed_holders();
-                        bypass_times.lock().extend(holders.iter().map(|n| (*n, Instant::now())));
+                        // The list of a node that is cut off may be stale.
+                        if control.get_status().is_ready {
+                            let (holders, now) = (control.get_bypassed_holders(), Instant::now());
+                            bypass_times.lock().extend(holders.iter().map(|n| (*n, now)));
+                        }
                         sleep(POLL_INTERVAL).await;
                     }
                 });
