@@ -40,8 +40,8 @@ fn promises_hold_under_random_faults() {
 
 /// An expected failure that is not strict, because any change of timing can make a seed miss its bug.
 /// Every other promise must hold.
-fn allow_violation(seed: u64, promise: Promise) {
-    let violations = collect_reports(seed..seed + 1, &Options::default()).remove(0).violations;
+fn allow_violation(seed: u64, options: &Options, promise: Promise) {
+    let violations = collect_reports(seed..seed + 1, options).remove(0).violations;
     assert!(violations.iter().all(|violation| violation.promise == promise), "{violations:#?}");
     let outcome = if violations.is_empty() { "xpass" } else { "xfail" };
     println!("{outcome}: seed {seed}: {violations:?}");
@@ -66,7 +66,21 @@ fn adopted_workers_ignore_no_step() {
 /// See `journal/open-bugs/step-is-waived-after-a-loss.md`.
 #[test]
 fn lost_minority_may_waive_a_step() {
-    allow_violation(72035549, Promise::Billing);
+    allow_violation(72035549, &Options::default(), Promise::Billing);
+}
+
+/// See `journal/open-bugs/checked-job-stalls-after-a-loss.md`.
+#[test]
+fn lost_minority_may_stall_a_checked_job() {
+    let options = Options { uses_stripes: true, ..Options::default() };
+    allow_violation(73500001, &options, Promise::Completion);
+}
+
+/// See `journal/open-bugs/deleted-blob-stays-after-a-loss.md`.
+#[test]
+fn lost_minority_may_leave_a_deleted_blob() {
+    let options = Options { uses_stripes: true, ..Options::default() };
+    allow_violation(73500390, &options, Promise::Deletion);
 }
 
 #[test]
