@@ -1,7 +1,9 @@
 """A write with Dask variables is committed whole, whenever and wherever their tasks run."""
 
+import contextlib
 import contextvars
 import gc
+import itertools
 import os
 import shutil
 import signal
@@ -22,6 +24,7 @@ import numpy as np
 import pytest
 import test_output
 import xarray as xr
+import zarr
 from hashfold import _native
 from hashfold.arrays.output import group_commit
 from hashfold.arrays.output.process_locks import lock_name
@@ -473,6 +476,26 @@ def test_second_computation_changes_nothing_during_the_commit_of_the_first(
         write.compute()
     xr.testing.assert_equal(load_store(path), SERIES + 1)
     assert list(tmp_path.iterdir()) == [path]
+
+
+@pytest.mark.parametrize("commit_index", [0, 1], ids=["withdrawal", "last task"])
+def test_deferred_write_keeps_a_write_just_before_its_commit(
+    lazy: xr.Dataset, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, commit_index: int
+) -> None:
+    SERIES.to_zarr(path := tmp_path / "output")
+    write = create_mixed_dataset(lazy).to_zarr(path, mode="w", compute=False)
+    commit_outputs, indexes = _native.commit_outputs, itertools.count()
+
+    def write_and_commit(*args: Any) -> Any:
+        if next(indexes) == commit_index:
+            zarr.create_array(path / "other", data=np.arange(3))
+        return commit_outputs(*args)
+
+    monkeypatch.setattr(_native, "commit_outputs", write_and_commit)
+    with pytest.raises(hashfold.ConcurrentWriteError) if commit_index else contextlib.nullcontext():
+        write.compute()
+    np.testing.assert_array_equal(zarr.open_array(path / "other")[:], np.arange(3))
+    np.testing.assert_array_equal(zarr.open_array(path / "pr")[:], SERIES.pr + 1 - commit_index)
 
 
 CRASHING_PROGRAM = """

@@ -79,18 +79,23 @@ fn lock_output(python: Python<'_>, path: PathBuf) -> PyResult<Guard> {
 }
 
 #[pyfunction]
+#[pyo3(signature = (outputs, replaced_paths, metadata_paths, expected_versions, listed_paths = vec![]))]
 fn commit_outputs(
     python: Python<'_>,
     outputs: Vec<(PathBuf, PathBuf)>,
     replaced_paths: Vec<PathBuf>,
     metadata_paths: Vec<PathBuf>,
     expected_versions: HashMap<PathBuf, Option<VersionTuple>>,
+    listed_paths: Vec<PathBuf>,
 ) -> PyResult<Guard> {
     let policies = replaced_paths.into_iter().map(|path| (path, MergePolicy::Remove)).collect();
     let convert_tuple = |(inode, size_bytes, modified)| FileVersion { inode, size_bytes, modified };
     let versions =
         expected_versions.into_iter().map(|(path, item)| (path, item.map(convert_tuple)));
-    let preconditions = Preconditions(versions.collect());
+    let preconditions = Preconditions {
+        versions: versions.collect(),
+        listed_paths: listed_paths.into_iter().collect(),
+    };
     let commit = Commit { outputs, policies, metadata_paths, preconditions };
     python.detach(|| commit.publish()).map(Guard::new).map_err(convert_error)
 }

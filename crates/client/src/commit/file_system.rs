@@ -69,6 +69,11 @@ pub fn get_parent(path: &Path) -> &Path {
     path.parent().unwrap_or(path)
 }
 
+/// Unlike `Path::join`, it adds no trailing slash if `name` is empty.
+pub fn join_path(directory: &Path, name: &Path) -> PathBuf {
+    directory.iter().chain(name).collect()
+}
+
 /// The absolute path without symbolic links. Neither it nor a link's target need exist.
 pub fn resolve_path(path: &Path) -> Result<PathBuf> {
     let mut current: PathBuf = std::path::absolute(path).with_path(path)?.components().collect();

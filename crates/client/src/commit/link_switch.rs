@@ -8,6 +8,7 @@ use super::file_system::{
     Duplicate, create_symlink, exchange_entries, find_metadata, get_parent, get_relative_path,
     link_tree, rename_entry, sync_parents, sync_paths,
 };
+use super::foreign_changes::{Snapshot, find_entry_version, swap_entries, swap_if_unchanged};
 use super::journal::{Journal, NEW, OLD, SPARE};
 use super::plan::{Change, MovedEntries, Plan};
 use super::preconditions::find_version;
@@ -34,30 +35,34 @@ pub fn apply_plan(
 ) -> MethodResult<()> {
     let groups = plan.group_by_mount()?;
     let (mut journals, moved) = (Vec::new(), MovedEntries::default());
+    let mut published = Vec::new();
     let mut switch_targets = || {
-        let mut copies = Set::default();
+        let (mut copies, mut replaced) = (Set::default(), Vec::new());
         for (parent, changes) in &groups {
             let targets = changes.iter().map(|change| change.target.clone()).collect();
             journals.push(Journal::create(parent, &plan.roots[0], targets)?);
             let journal = &journals[journals.len() - 1];
             create_links(journal, changes, plan.can_exchange, preconditions, &mut copies)?;
+            let earlier_paths = (0..).map(|index| journal.get_entry(OLD, index));
+            replaced.extend(changes.iter().copied().zip(earlier_paths));
+            if !preconditions.is_empty() {
+                published.push(Snapshot::read(&journal.get_directory().join(NEW))?);
+            }
         }
         preconditions.check_files(&copies)?;
         journals.iter().try_for_each(|journal| switch_version(journal, NEW))?;
-        for (journal, (_, changes)) in journals.iter().zip(&groups) {
-            for (index, change) in changes.iter().enumerate() {
-                change.keep_added_entries(&journal.get_entry(OLD, index), &moved)?;
-            }
-        }
-        Ok(())
+        preconditions.check_replaced_entries(&replaced, &copies)?;
+        sync_paths(&journals.iter().map(|item| item.get_directory().into()).collect::<Vec<_>>())?;
+        replaced.iter().try_for_each(|(change, earlier)| change.keep_added_entries(earlier, &moved))
     };
     let result = switch_targets();
     if result.is_err() {
         moved.undo_moves()?;
     }
     let mut is_settled = true;
-    for (journal, (_, changes)) in journals.into_iter().zip(&groups) {
-        let selected = if result.is_ok() { Ok(()) } else { switch_version(&journal, OLD) };
+    for (index, (journal, (_, changes))) in journals.into_iter().zip(&groups).enumerate() {
+        let selected =
+            if result.is_ok() { Ok(()) } else { undo_switch(&journal, published.get(index)) };
         // After an error here, the links still give the right version. The next write removes them.
         let Ok(has_exchange) = selected.and_then(|()| remove_links(&journal)) else {
             is_settled = false;
@@ -97,6 +102,8 @@ fn create_links(
         // These links are equal. A file system without an exchange must refuse it before the switch.
         exchange_entries(&get_version_link(journal, OLD), &current)?;
     }
+    let saved_versions = changes.par_iter().map(|change| find_entry_version(&change.target));
+    let saved_versions: Vec<_> = saved_versions.collect::<Result<_>>()?;
     let save_versions = |(index, change): (usize, &&Change)| {
         let mut new_paths = Vec::new();
         if change.earlier_type.is_some_and(|earlier| !earlier.is_dir()) {
@@ -135,12 +142,25 @@ fn create_links(
                     create_symlink(&link_target, &old)?;
                     exchange_entries(&old, target)
                 }
-                Some(earlier) => {
+                Some(earlier) if earlier.is_dir() => {
                     create_symlink(&link_target, &spare)?;
-                    if earlier.is_dir() {
-                        rename_entry(target, &old)?;
-                    }
+                    rename_entry(target, &old)?;
                     rename_entry(&spare, target)
+                }
+                Some(_) => {
+                    create_symlink(&link_target, &spare)?;
+                    match swap_entries(&spare, target) {
+                        Err(error) if error.is_unsupported() => {
+                            return rename_entry(&spare, target);
+                        }
+                        result => result?,
+                    }
+                    if find_entry_version(&spare)? == saved_versions[index] {
+                        return Ok(());
+                    }
+                    // Another program's entry is newer than the saved one.
+                    _ = fs::remove_file(old.with_extension(VERBATIM_EXTENSION));
+                    swap_entries(&spare, &old)
                 }
             }
         },
@@ -149,12 +169,19 @@ fn create_links(
 }
 
 fn switch_version(journal: &Journal, version: &str) -> Result<()> {
-    let current = journal.get_directory().join(CURRENT);
-    if version == OLD && !fs::read_link(&current).is_ok_and(|name| name == Path::new(NEW)) {
+    rename_entry(&get_version_link(journal, version), &journal.get_directory().join(CURRENT))
+}
+
+/// `published` is the snapshot of `new` from before the switch.
+fn undo_switch(journal: &Journal, published: Option<&Snapshot>) -> Result<()> {
+    let [current, old, new] = [CURRENT, OLD, NEW].map(|name| journal.get_directory().join(name));
+    if !fs::read_link(&current).is_ok_and(|name| name == Path::new(NEW)) {
         return Ok(());
     }
-    rename_entry(&get_version_link(journal, version), &current)?;
-    sync_parents([&current])
+    let earlier = Snapshot::read(&old)?;
+    switch_version(journal, OLD)?;
+    sync_parents([&current])?;
+    published.iter().try_for_each(|snapshot| snapshot.move_changes(&new, &old, &earlier))
 }
 
 fn is_linked(journal: &Journal, index: usize) -> Result<bool> {
@@ -197,21 +224,27 @@ pub fn remove_links(journal: &Journal) -> Result<bool> {
     let duplicates: Vec<_> = indexes.par_iter().map(duplicate_entry).collect::<Result<_>>()?;
     sync_paths(&duplicates.iter().flatten().flatten().cloned().collect::<Vec<_>>())?;
     let has_exchange = AtomicBool::new(true);
-    indexes.par_iter().zip(&duplicates).try_for_each(|(&index, new_paths)| {
+    indexes.par_iter().try_for_each(|&index| {
         let (target, spare) = (&journal.targets[index], journal.get_entry(SPARE, index));
-        if new_paths.is_none() {
-            return rename_entry(target, &spare);
+        let (duplicate, link_version) = (get_duplicate(index), find_entry_version(target)?);
+        let snapshot = Snapshot::read(&duplicate)?;
+        // Another program may have replaced the link during the sync.
+        if !is_linked(journal, index)? {
+            return Ok(());
         }
         // An exchange also keeps the link's inode, which ext4 would clear under a reader.
-        let duplicate = get_duplicate(index);
-        match exchange_entries(&duplicate, target) {
-            Err(error) if error.is_unsupported() || !target.is_symlink() => {
+        match swap_if_unchanged(&duplicate, target, link_version) {
+            Err(error) if error.is_unsupported() => {
                 has_exchange.store(false, Relaxed);
                 if !(duplicate.is_dir() && target.is_symlink()) {
                     return rename_entry(&duplicate, target);
                 }
                 rename_entry(target, &spare)?;
                 rename_entry(&duplicate, target).inspect_err(|_| _ = rename_entry(&spare, target))
+            }
+            // It may also have written through the link since the duplication.
+            Ok(()) if duplicate.is_symlink() && !target.is_file() && !target.is_symlink() => {
+                snapshot.move_changes(&journal.get_entry(CURRENT, index), target, &snapshot)
             }
             result => result,
         }

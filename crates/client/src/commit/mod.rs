@@ -4,6 +4,7 @@
 //! visible in one atomic step, and syncs that step. See `journal/local-commits.md`.
 
 mod file_system;
+mod foreign_changes;
 mod inode_lock;
 mod journal;
 mod link_switch;
@@ -27,6 +28,7 @@ pub use staging::{StagingDirectory, list_output_names};
 use file_system::{
     exchange_entries, list_tree, rename_entry, rename_if_absent, run_in_pool, sync_paths,
 };
+use foreign_changes::{Snapshot, swap_entries};
 use hashfold_model::{Map, Set};
 use plan::{Change, MovedEntries, Plan};
 use rustix::io::Errno;
@@ -134,7 +136,9 @@ impl Commit {
                     result = self.publish_by(method);
                 }
             }
-            result.map_err(|(MethodError::Refused(error) | MethodError::Failed(error))| error)
+            result.map_err(|(MethodError::Refused(error) | MethodError::Failed(error))| {
+                self.preconditions.explain_error(error)
+            })
         })
     }
 
@@ -145,6 +149,9 @@ impl Commit {
         let list_files = |source| list_tree(source, |file_type| !file_type.is_symlink());
         let trees = sources.filter(|source| source.exists()).map(list_files);
         sync_paths(&trees.collect::<Result<Vec<_>>>()?.concat())?;
+        for change in &plan.changes {
+            self.preconditions.check_listing(change, &change.target)?;
+        }
         let mut retired = RetiredEntries::default();
         let result = plan.create_directories().map_err(MethodError::Failed);
         let result = result.and_then(|()| match (method, &plan.changes[..]) {
@@ -178,28 +185,35 @@ fn replace_single_entry(
 ) -> MethodResult<()> {
     let target = &change.target;
     let sync_change = || file_system::sync_parents([target]);
+    let published = (!preconditions.is_empty()).then(|| Snapshot::read(source)).transpose()?;
     preconditions.check_files(&Set::default())?;
-    if change.earlier_type.is_none() {
-        let result = match preconditions.0.contains_key(target) {
-            true => rename_if_absent(source, target),
-            false => rename_entry(source, target),
-        };
-        result.map_err(MethodError::from_unchanged_state)?;
-        return Ok(sync_change().inspect_err(|_| _ = rename_entry(target, source))?);
-    }
-    match exchange_entries(source, target) {
-        Err(error) if error.is_unsupported() && !change.has_directory => {
+    let result = match change.earlier_type {
+        Some(_) => exchange_entries(source, target),
+        None if preconditions.is_empty() => rename_entry(source, target),
+        None => rename_if_absent(source, target),
+    };
+    match result {
+        Err(error)
+            if error.is_unsupported() && change.earlier_type.is_some() && !change.has_directory =>
+        {
             rename_entry(source, target).map_err(MethodError::from_unchanged_state)?;
             return Ok(sync_change()?);
         }
         result => result.map_err(MethodError::from_unchanged_state)?,
     }
-    retired.needs_grace_period = change.has_directory;
-    sync_change().inspect_err(|_| _ = exchange_entries(source, target))?;
+    retired.needs_grace_period = change.has_directory && change.earlier_type.is_some();
+    let undo_change = || {
+        let earlier = Snapshot::read(source)?;
+        swap_entries(source, target)?;
+        sync_change()?;
+        published.iter().try_for_each(|snapshot| snapshot.move_changes(source, target, &earlier))
+    };
+    (preconditions.check_replaced_entries(&[(change, source.into())], &Set::default()))
+        .and_then(|()| sync_change())
+        .inspect_err(|_| _ = undo_change())?;
     let moved = MovedEntries::default();
     change.keep_added_entries(source, &moved).map_err(|error| {
-        let undone = moved.undo_moves().and_then(|()| exchange_entries(source, target));
-        match undone.and_then(|()| sync_change()) {
+        match moved.undo_moves().and_then(|()| undo_change()) {
             Ok(()) => MethodError::from_unchanged_state(error),
             Err(_) => MethodError::Failed(error),
         }

@@ -1,8 +1,8 @@
 //! Compares staged outputs with their targets, and finds the fewest entries to replace.
 
 use super::file_system::{
-    find_metadata, get_mount_id, get_parent, is_writable, list_entries, list_names, rename_entry,
-    resolve_path, sync_parents,
+    find_metadata, get_mount_id, get_parent, is_writable, join_path, list_entries, list_names,
+    rename_entry, resolve_path, sync_parents,
 };
 use super::journal::{Journal, find_journal_of_link, is_journal, resolve_output};
 use super::permissions::copy_permissions;
@@ -25,6 +25,8 @@ pub struct Change {
     /// `None` removes the target.
     pub source: Option<PathBuf>,
     pub target: PathBuf,
+    /// The same entry as the caller names it, without resolving symbolic links.
+    pub unresolved_target: PathBuf,
     pub earlier_type: Option<FileType>,
     /// Whether either version is a directory.
     pub has_directory: bool,
@@ -111,7 +113,9 @@ impl Plan {
         loop {
             let outputs = commit.outputs.par_iter().zip(&roots);
             let plan = outputs
-                .map(|((source, _), root)| planner.plan_entry(source, root, MergePolicy::Share))
+                .map(|((source, target), root)| {
+                    planner.plan_resolved_entry(source, target, root, MergePolicy::Share)
+                })
                 .try_reduce(Self::default, |left, right| Ok(left.append_plan(right)));
             let journals = &std::mem::take(&mut *planner.journals.lock()) - &seen_journals;
             if journals.is_empty() {
@@ -195,6 +199,22 @@ struct Planner<'a> {
 }
 
 impl Planner<'_> {
+    fn plan_resolved_entry(
+        &self,
+        source: &Path,
+        target: &Path,
+        resolved: &Path,
+        policy: MergePolicy,
+    ) -> Result<Plan> {
+        let mut plan = self.plan_entry(source, resolved, policy)?;
+        for Change { unresolved_target, .. } in &mut plan.changes {
+            if let Ok(name) = unresolved_target.strip_prefix(resolved) {
+                *unresolved_target = join_path(target, name);
+            }
+        }
+        Ok(plan)
+    }
+
     fn plan_entry(&self, source: &Path, target: &Path, inherited: MergePolicy) -> Result<Plan> {
         let policy = self.policies.get(source).copied().unwrap_or(inherited);
         let new_type = find_metadata(source)?.map(|metadata| metadata.file_type());
@@ -214,14 +234,20 @@ impl Planner<'_> {
                 {
                     return refuse_entry("is a symbolic link to a device, a pipe or a socket");
                 }
-                let plan = self.plan_entry(source, &resolve_path(target)?, policy)?;
+                let plan =
+                    self.plan_resolved_entry(source, target, &resolve_path(target)?, policy)?;
                 return Ok(Plan { has_kept_entry: true, ..plan });
             }
         }
         let replace_entry = |has_type_change| {
-            let (source, target) = (new_type.map(|_| source.into()), target.into());
-            let has_directory = are_directories.contains(&Some(true));
-            let changes = vec![Change { source, target, earlier_type, has_directory, policy }];
+            let changes = vec![Change {
+                source: new_type.map(|_| source.into()),
+                target: target.into(),
+                unresolved_target: target.into(),
+                earlier_type,
+                has_directory: are_directories.contains(&Some(true)),
+                policy,
+            }];
             Ok(Plan { changes, has_type_change, ..Plan::default() })
         };
         match are_directories {

@@ -27,7 +27,12 @@ from typing import Any
 from hashfold import _native
 from hashfold.arrays.output.pending_templates import get_pending_templates
 from hashfold.arrays.output.shared_chunks import SharedChunk, record_commit
-from hashfold.arrays.output.staging import INTERNAL_PREFIXES, lock_output
+from hashfold.arrays.output.staging import (
+    INTERNAL_PREFIXES,
+    Identity,
+    lock_output,
+    read_tree_identities,
+)
 from hashfold.errors import ConcurrentWriteError, HashfoldError
 from hashfold.graph import format_file_version
 
@@ -98,14 +103,17 @@ def record_replaced_paths(directory: Path, paths: Collection[Path]) -> None:
     (directory / REPLACED_PATHS_NAME).write_text(json.dumps(versions))
 
 
-def check_replaced_paths(directory: Path) -> None:
-    if not (record := directory / REPLACED_PATHS_NAME).exists():
-        return
-    for path, expected in json.loads(record.read_bytes()).items():
+def check_replaced_paths(directory: Path) -> tuple[list[Path], dict[Path, Identity]]:
+    """Returns the paths, and the identities that their files had before this check."""
+    record = directory / REPLACED_PATHS_NAME
+    versions = json.loads(record.read_bytes()) if record.exists() else {}
+    identities = read_tree_identities(paths := [*map(Path, versions)])
+    for path, expected in versions.items():
         if read_content_versions(path) != expected:
             raise ConcurrentWriteError(
                 f"another writer changed {path} during this write; repeat the write"
             )
+    return paths, identities
 
 
 def list_relative_links(entry: Path | os.DirEntry[str]) -> Iterator[tuple[Path, str]]:
@@ -141,25 +149,44 @@ def restore_relative_links(link_targets: Mapping[Path, str]) -> None:
 
 
 def restore_copies(
-    root: Path, copy: Path, copies: list[Path], link_targets: Mapping[Path, str]
-) -> None:
-    """Commits `copies` from the backup `copy` of `root`. Call it under the output's lock."""
+    root: Path,
+    copy: Path,
+    copies: list[Path],
+    link_targets: Mapping[Path, str],
+    prepare_restore: Callable[[], bool],
+) -> bool:
+    """Commits `copies` from the backup `copy` of `root`. Call it under the output's lock.
+
+    Returns `False` if `prepare_restore` does, or if another program has changed their paths since.
+    """
+    paths = [root / path.relative_to(copy) for path in copies]
+    identities = read_tree_identities(paths)
+    if not prepare_restore():
+        return False
     if copies:
-        with contextlib.closing(_native.commit_outputs([(copy, root)], copies, [], {})):
+        try:
+            retired_entries = _native.commit_outputs([(copy, root)], copies, [], identities, paths)
+        except ConcurrentWriteError:
+            return False
+        with contextlib.closing(retired_entries):
             restore_relative_links(link_targets)
+    return True
+
+
+def has_content_versions(versions: Mapping[str, Any]) -> bool:
+    return all(read_content_versions(path) == expected for path, expected in versions.items())
 
 
 def withdraw_recorded_templates(records: list[Path]) -> None:
     """`records` are in the order of their publication, since a template may build on another."""
     for path in filter(Path.exists, reversed(records)):
         record = json.loads(path.read_bytes())
-        root, versions = Path(record["root"]), record["versions"]
+        root, copies = Path(record["root"]), [*map(Path, record["copies"])]
+        is_unchanged = functools.partial(has_content_versions, record["versions"])
         link_targets = {Path(link): target for link, target in record["link_targets"].items()}
         try:
             with lock_output(root):
-                if all(read_content_versions(name) == item for name, item in versions.items()):
-                    copies = [*map(Path, record["copies"])]
-                    restore_copies(root, Path(record["copy"]), copies, link_targets)
+                restore_copies(root, Path(record["copy"]), copies, link_targets, is_unchanged)
         except (OSError, HashfoldError) as error:
             print(f"hashfold: cannot restore the earlier {root}: {error}", file=sys.stderr)
 
@@ -214,18 +241,22 @@ class EarlierOutput:
         # After a kill during this method, the copy may be incomplete.
         self._pending_templates.remove_record(self._copy.with_name(TEMPLATE_RECORD_NAME))
         with contextlib.closing(self._guard):
-            if self._has_successor and self._root in self._versions:
-                return False
-            if any(read_versions(path) != expected for path, expected in self._versions.items()):
-                return False
-            if not all(chunk.is_region_unchanged() for chunk in self.shared_chunks.values()):
-                return False
-            for key, chunk in self.shared_chunks.items():
-                if chunk.has_later_commits():
-                    chunk.region.merge_chunk(key, self._root, self._copy, self._root)
-                record_commit(self._root, self._copy, [key], {chunk.region.path: chunk.region})
-            restore_copies(self._root, self._copy, self._copies, self._link_targets)
-            return True
+            return restore_copies(
+                self._root, self._copy, self._copies, self._link_targets, self._prepare_withdrawal
+            )
+
+    def _prepare_withdrawal(self) -> bool:
+        if self._has_successor and self._root in self._versions:
+            return False
+        if any(read_versions(path) != expected for path, expected in self._versions.items()):
+            return False
+        if not all(chunk.is_region_unchanged() for chunk in self.shared_chunks.values()):
+            return False
+        for key, chunk in self.shared_chunks.items():
+            if chunk.has_later_commits():
+                chunk.region.merge_chunk(key, self._root, self._copy, self._root)
+            record_commit(self._root, self._copy, [key], {chunk.region.path: chunk.region})
+        return True
 
 
 _latest_outputs: weakref.WeakValueDictionary[Path, EarlierOutput] = weakref.WeakValueDictionary()

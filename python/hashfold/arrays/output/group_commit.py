@@ -1,7 +1,7 @@
 """Lets the writes that wait for one store's lock share a commit, and so its `fsync` calls."""
 
 import os
-from collections.abc import Callable, Mapping, Set
+from collections.abc import Callable, Mapping, Sequence, Set
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
@@ -19,6 +19,8 @@ class StoreChanges(NamedTuple):
     metadata_keys: Set[str]
     # By key. The commit fails if another program changes one of these files.
     identities: Mapping[str, Identity]
+    # It also fails if another program adds a file to one of these.
+    listed_paths: Sequence[Path] = ()
 
 
 class CommitRequest(NamedTuple):
@@ -39,6 +41,7 @@ def commit_store_changes(root: Path, *changes: StoreChanges) -> _native.Guard:
         [item.source / key for item in changes for key in item.replaced_keys],
         [root / key for key in sorted(metadata_keys, key=rank_key, reverse=True)],
         {root / key: identity for item in changes for key, identity in item.identities.items()},
+        [path for item in changes for path in item.listed_paths],
     )
 
 

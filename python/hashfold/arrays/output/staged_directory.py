@@ -308,12 +308,16 @@ class StagedDirectory(StagedStore):
     def _prepare_deferred_changes(self) -> StoreChanges:
         self._reopen_target()
         self.record_identities()
-        check_replaced_paths(self._directory)
+        listed_paths, identities = check_replaced_paths(self._directory)
         self.merge_metadata()
         self.check_fixed_arrays()
         self._merge_shared_chunks()
         self.check_updated_chunks()
-        return self._describe_changes(self._staged.root)
+        changes = self._describe_changes(self._staged.root)
+        listed = {str(path.relative_to(self._root)): item for path, item in identities.items()}
+        return changes._replace(
+            identities={**changes.identities, **listed}, listed_paths=listed_paths
+        )
 
     def _commit_deferred_writes(self) -> None:
         with lock_staging_directory(self._directory, is_commit=True):

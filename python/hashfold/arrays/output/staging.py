@@ -2,6 +2,7 @@
 
 import contextlib
 import shutil
+from collections.abc import Iterable
 from pathlib import Path
 
 from hashfold import _native
@@ -19,6 +20,21 @@ def read_file_identity(path: Path) -> Identity:
     except (FileNotFoundError, NotADirectoryError):
         return None
     return status.st_ino, status.st_size, divmod(status.st_mtime_ns, 10**9)
+
+
+def read_tree_identities(paths: Iterable[Path]) -> dict[Path, Identity]:
+    """Of the files at or below `paths`. A commit replaces nothing behind a link in a directory."""
+    identities: dict[Path, Identity] = {}
+    for path in paths:
+        if not path.is_dir():
+            identities[path] = read_file_identity(path)
+        elif not path.is_symlink():
+            with contextlib.suppress(FileNotFoundError):
+                entries = (path / name for name in _native.list_output_names(str(path)))
+                identities |= read_tree_identities(
+                    entry for entry in entries if not entry.is_symlink()
+                )
+    return identities
 
 
 def lock_output(path: Path) -> contextlib.closing[_native.Guard]:

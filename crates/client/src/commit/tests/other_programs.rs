@@ -125,3 +125,165 @@ fn a_file_that_appears_just_before_the_rename_is_not_replaced() {
     assert!(commit.publish().is_err_and(|error| error.is_concurrent_change()));
     assert_eq!(fs::read_to_string(target).unwrap(), "other");
 }
+
+#[derive(Clone, Copy, Debug)]
+enum OtherWrite {
+    Replace,
+    Overwrite,
+    Remove,
+}
+
+impl OtherWrite {
+    /// Returns the new contents of `path`, or an error if the write did not happen.
+    fn write_file(self, path: &Path, contents: &str) -> io::Result<Option<String>> {
+        let staged_path = path.with_extension("partial");
+        match self {
+            Self::Replace => {
+                fs::write(&staged_path, contents).and(fs::rename(staged_path, path))?
+            }
+            Self::Overwrite => fs::write(path, contents)?,
+            Self::Remove => return fs::remove_file(path).map(|()| None),
+        }
+        Ok(Some(contents.into()))
+    }
+}
+
+/// The other program changes each of `names` just before the operation with its index. Returns
+/// whether the commit had the last of those operations.
+fn check_changes_before_operations(
+    write: Write,
+    unsupported: &'static [Operation],
+    other_write: OtherWrite,
+    names: &[(usize, &'static str)],
+) -> bool {
+    let (fixture, count) = (Fixture::create(), Arc::new(AtomicUsize::new(0)));
+    let changes = Arc::new(Mutex::new(BTreeMap::new()));
+    let (output, shared_changes, shared_count) =
+        (fixture.output.clone(), changes.clone(), count.clone());
+    let shared_names = names.to_vec();
+    fixture.intercept_operations(unsupported, move |_, _| {
+        let index = shared_count.fetch_add(1, SeqCst);
+        for (_, name) in shared_names.iter().filter(|item| item.0 == index) {
+            if let Ok(contents) = other_write.write_file(&output.join(name), &format!("{index}")) {
+                shared_changes.lock().insert(name.to_string(), contents);
+            }
+        }
+        Ok(())
+    });
+    let result = write.commit_if_unchanged(&fixture.output, &[METADATA_NAME, "a/0", "a/2", "b/0"]);
+    assert!(result.as_ref().err().is_none_or(CommitError::is_concurrent_change), "{result:?}");
+    let mut expected = match result {
+        Ok(()) => write.list_expected_files(),
+        Err(_) => create_files(EARLIER_NAMES, "earlier"),
+    };
+    for (name, contents) in changes.lock().clone() {
+        expected.remove(&name);
+        expected.extend(contents.map(|contents| (name, contents)));
+    }
+    assert_eq!(read_files(&fixture.output), expected, "{other_write:?} {names:?}: {result:?}");
+    assert_no_remainders(fixture.directory.path());
+    names.iter().all(|(index, _)| *index < count.load(SeqCst))
+}
+
+const SINGLE_FILE: Write = Write { staged_names: &["a/0"], removed_names: &[] };
+const SINGLE_NEW_FILE: Write = Write { staged_names: &["a/2"], removed_names: &[] };
+const DIRECTORIES: Write = Write { staged_names: &["a/0", "b/0"], removed_names: &["a", "b"] };
+
+fn run_each_race(run_race: impl Fn(Write, OtherWrite) + Sync) {
+    std::thread::scope(|scope| {
+        for write in [SINGLE_FILE, SINGLE_NEW_FILE, REPLACEMENT, REGION, DIRECTORIES] {
+            for other_write in [OtherWrite::Replace, OtherWrite::Overwrite, OtherWrite::Remove] {
+                let run_race = &run_race;
+                let thread = std::thread::Builder::new().name(format!("{write:?}"));
+                thread.spawn_scoped(scope, move || run_race(write, other_write)).unwrap();
+            }
+        }
+    });
+}
+
+#[test]
+fn a_change_just_before_any_operation_stays() {
+    run_each_race(|write, other_write| {
+        for name in [METADATA_NAME, "a/0", "a/2"] {
+            let has_operation = |&index: &usize| {
+                check_changes_before_operations(write, &[], other_write, &[(index, name)])
+            };
+            assert!((0..).take_while(has_operation).count() > write.staged_names.len());
+        }
+    });
+}
+
+#[test]
+fn a_second_change_during_the_undo_stays() {
+    run_each_race(|write, other_write| {
+        for (name, distance) in [("a/0", 1), ("a/0", 2), ("a/2", 1), ("a/2", 2)] {
+            let has_operations = |&index: &usize| {
+                let names = [(index, "a/0"), (index + distance, name)];
+                check_changes_before_operations(write, &[], other_write, &names)
+            };
+            assert!((0..).take_while(has_operations).count() > 0);
+        }
+    });
+}
+
+#[test]
+#[should_panic(expected = "assertion `left == right` failed")]
+fn known_bug_a_change_just_before_a_rename_is_lost_without_an_exchange() {
+    for index in 0..10 {
+        let names = [(index, "a/0")];
+        check_changes_before_operations(SINGLE_FILE, FILE_SYSTEMS[1], OtherWrite::Replace, &names);
+    }
+}
+
+#[test]
+fn a_change_below_a_linked_directory_just_before_the_exchange_stays() {
+    let (fixture, once) = (Fixture::create(), Once::new());
+    fs::rename(fixture.output.join("a"), fixture.directory.path().join("moved")).unwrap();
+    std::os::unix::fs::symlink("../moved", fixture.output.join("a")).unwrap();
+    SINGLE_FILE.commit_if_unchanged(&fixture.output, &["a/0"]).unwrap();
+    fixture.intercept_operations(&[], move |operation, path| {
+        if operation == Operation::Exchange {
+            once.call_once(|| replace_file(path, "other"));
+        }
+        Ok(())
+    });
+    let error = SINGLE_FILE.commit_if_unchanged(&fixture.output, &["a/0"]).unwrap_err();
+    assert!(error.is_concurrent_change(), "{error}");
+    assert_eq!(read_files(&fixture.output)["a/0"], "other");
+}
+
+#[test]
+fn a_file_that_is_added_to_a_listed_directory_is_never_removed() {
+    for (removed_names, unsupported) in
+        [(&[""][..], FILE_SYSTEMS[0]), (&["a", "b"], FILE_SYSTEMS[0]), (&[""], FILE_SYSTEMS[1])]
+    {
+        for added_index in 0.. {
+            let (fixture, count) = (Fixture::create(), Arc::new(AtomicUsize::new(0)));
+            let (added_path, shared_count) = (fixture.output.join("a/added"), count.clone());
+            fixture.intercept_operations(unsupported, move |_, _| {
+                if shared_count.fetch_add(1, SeqCst) == added_index {
+                    replace_file(&added_path, "other");
+                }
+                Ok(())
+            });
+            let source = fixture.directory.path().join("staged");
+            write_files(&source, &create_files(&["a/0", "b/0"], "new"));
+            let removed_paths = removed_names.iter().map(|name| source.join(name));
+            let commit = Commit {
+                policies: removed_paths.map(|path| (path, MergePolicy::Remove)).collect(),
+                outputs: vec![(source, fixture.output.clone())],
+                preconditions: Preconditions {
+                    listed_paths: Set::from_iter([fixture.output.clone()]),
+                    ..read_versions(EARLIER_NAMES.iter().map(|name| fixture.output.join(name)))
+                },
+                ..Commit::default()
+            };
+            let result = commit.publish().map(drop);
+            if count.load(SeqCst) <= added_index {
+                result.unwrap();
+                break;
+            }
+            assert!(read_files(&fixture.output).contains_key("a/added"), "after {result:?}");
+        }
+    }
+}
