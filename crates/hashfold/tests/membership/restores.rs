@@ -327,18 +327,31 @@ fn the_command_refuses_running_nodes_and_directories_without_a_log() {
     assert_refused(&["--data-directory", "cluster/node-0", "--without", "0"], "lists node 0");
 }
 
+/// Starts and stops a copy of the stopped `cluster` that nothing identifies as one, as if an
+/// earlier release had written it. Returns whether it still has the original's ports.
+fn run_copy_without_logs(cluster: &Cluster) -> bool {
+    let [original, copy] = ["cluster", "copy"].map(|name| cluster.workspace.get_path(name));
+    cluster.kill_all_nodes();
+    std::fs::remove_file(original.join("origin")).unwrap();
+    copy_directory(&original, &copy);
+    std::fs::remove_dir_all(copy.join("logs")).unwrap();
+    for name in ["up", "down"] {
+        cluster.expect_success(&["cluster", name, "--cluster", "copy"]);
+    }
+    ClusterDirectory::open(&original).unwrap().nodes == ClusterDirectory::open(&copy).unwrap().nodes
+}
+
+#[test]
+#[should_panic(expected = "the copy keeps the original's ports")]
+fn a_copy_of_an_earlier_releases_local_cluster_gets_new_ports_without_its_logs() {
+    assert!(!run_copy_without_logs(&Cluster::start(1)), "the copy keeps the original's ports");
+}
+
 #[test]
 fn commands_on_an_upgraded_local_cluster_do_not_reach_its_running_copy() {
     let cluster = Cluster::start(1);
     let hashes = put_blobs(&cluster, 0, 0..1);
-    cluster.kill_all_nodes();
-    std::fs::remove_file(cluster.workspace.get_path("cluster/origin")).unwrap();
-    copy_directory(&cluster.workspace.get_path("cluster"), &cluster.workspace.get_path("copy"));
-    // Without its logs, nothing shows that it is a copy.
-    std::fs::remove_dir_all(cluster.workspace.get_path("copy/logs")).unwrap();
-    for name in ["up", "down"] {
-        cluster.expect_success(&["cluster", name, "--cluster", "copy"]);
-    }
+    assert!(run_copy_without_logs(&cluster), "the commands could not reach the original anyway");
     cluster.restart();
     let output = cluster.run_command(&["delete", &hashes[0], "--cluster", "copy"]);
     output.expect_invalid_input(&["hashfold cluster up"]);
