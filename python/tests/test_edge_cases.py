@@ -101,6 +101,15 @@ def test_arccosh_of_a_negative_number_is_nan(tmp_path: Path, dtype: str) -> None
     np.testing.assert_allclose(actual.values, np.arccosh(values), rtol=1e-6, strict=True)
 
 
+@pytest.mark.parametrize("dtype", ["f4", "f8"])
+def test_zero_from_floor_division_has_the_sign_of_the_quotient(tmp_path: Path, dtype: str) -> None:
+    values = np.array([-np.inf, -3, -0.5, -0.0, 0, 0.5, 3, np.inf], dtype)
+    lazy = write_and_open(tmp_path / "data.nc", values)
+    actual, expected = (lazy // lazy.rename({lazy.dims[0]: "y"})).values, values[:, None] // values
+    np.testing.assert_array_equal(actual, expected, strict=True)
+    assert np.signbit(actual[actual == 0]).tolist() == np.signbit(expected[actual == 0]).tolist()
+
+
 def test_any_nonzero_boolean_byte_counts_as_one(tmp_path: Path) -> None:
     mask = np.array([0, 255, 2, 1], "uint8").view(bool)
     xr.Dataset({"mask": ("x", mask)}).to_zarr(tmp_path)

@@ -154,6 +154,9 @@ def raise_to_power(base: Any, exponent: Any) -> LazyArray:
 def apply_division(ufunc: np.ufunc, dividend: Any, divisor: Any) -> LazyArray:
     """NumPy defines the quotient and the remainder of an integer divided by zero as zero."""
     result = apply_ufunc(ufunc, dividend, divisor)
+    if ufunc is np.floor_divide and result.dtype.kind == "f":
+        # The kernels give a zero the divisor's sign.
+        return apply_ufunc(np.copysign, result, apply_ufunc(np.divide, dividend, divisor))
     is_nonzero = not isinstance(divisor, LazyArray) and np.all(divisor)
     if result.dtype.kind == "f" or is_nonzero:
         return result
