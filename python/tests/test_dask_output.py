@@ -498,6 +498,67 @@ def test_deferred_write_keeps_a_write_just_before_its_commit(
     np.testing.assert_array_equal(zarr.open_array(path / "pr")[:], SERIES.pr + 1 - commit_index)
 
 
+@pytest.mark.parametrize("is_region", [False, True])
+@pytest.mark.parametrize("later_write", ["store", "template", "values", "labels"])
+def test_deferred_write_is_refused_after_its_target_was_replaced(
+    lazy: xr.Dataset, tmp_path: Path, is_region: bool, later_write: str
+) -> None:
+    SERIES.to_zarr(path := tmp_path / "output", encoding=CHUNK_ENCODING)
+    options: Any = {"region": "auto"} if is_region else {"mode": "w"}
+    mixed, later = create_mixed_dataset(lazy), create_mixed_dataset(SERIES + 7)
+    write = mixed.to_zarr(path, compute=False, **options)
+    if later_write == "labels":
+        later[["tas"]].assign_coords(x=SERIES.x + 1).compute().to_zarr(path, mode="a")
+    else:
+        options = {"mode": "r+"} if later_write == "values" else {"mode": "w"}
+        later.to_zarr(path, **options | {"compute": later_write != "template"})
+    files = read_files(path)
+    with pytest.raises(hashfold.ConcurrentWriteError):
+        write.compute()
+    assert read_files(path) == files
+
+
+@pytest.mark.parametrize("length", [3, 4])
+def test_deferred_write_keeps_a_later_append(lazy: xr.Dataset, tmp_path: Path, length: int) -> None:
+    write = create_mixed_dataset(lazy, slice(length)).to_zarr(tmp_path, mode="w", compute=False)
+    (lazy + 1).isel(time=slice(length, 6)).to_zarr(tmp_path, append_dim="time")
+    # The append has changed the last chunk, which the deferred write would pad.
+    shares_chunk = length % 2
+    with pytest.raises(hashfold.ConcurrentWriteError) if shares_chunk else contextlib.nullcontext():
+        write.compute()
+    steps = slice(length * shares_chunk, 6)
+    xr.testing.assert_equal(load_store(tmp_path).isel(time=steps), SERIES.isel(time=steps) + 1)
+
+
+def test_deferred_group_is_consolidated_with_a_concurrent_one(
+    lazy: xr.Dataset, tmp_path: Path
+) -> None:
+    (lazy + 1).to_zarr(path := tmp_path / "output", group="first")
+    mixed = run_during_write(
+        create_mixed_dataset(lazy), lambda: (lazy + 1).to_zarr(path, group="third")
+    )
+    mixed.to_zarr(path, group="second", compute=False).compute()
+    tree = xr.load_datatree(path, engine="zarr", consolidated=True)
+    for group in ("first", "second", "third"):
+        xr.testing.assert_equal(tree[group].to_dataset(), SERIES + 1)
+
+
+@pytest.mark.parametrize("consolidated", [False, True])
+def test_deferred_append_is_refused_after_a_concurrent_new_variable(
+    lazy: xr.Dataset, tmp_path: Path, consolidated: bool
+) -> None:
+    first = lazy.isel(time=slice(4))
+    options: Any = {"consolidated": consolidated}
+    first.to_zarr(path := tmp_path / "output", encoding=CHUNK_ENCODING, **options)
+    mixed = run_during_write(
+        create_mixed_dataset(lazy, slice(4, 6)),
+        lambda: first.tas.rename("other").to_zarr(path, mode="a", **options),
+    )
+    with pytest.raises(hashfold.ConcurrentWriteError):
+        mixed.to_zarr(path, append_dim="time", compute=False, **options).compute()
+    xr.testing.assert_equal(load_store(path), SERIES.assign(other=SERIES.tas).isel(time=slice(4)))
+
+
 CRASHING_PROGRAM = """
 import os, pickle, signal, sys, numpy, xarray
 from hashfold.arrays.output import hooks
@@ -507,6 +568,10 @@ data = xarray.Dataset({"tas": ("x", numpy.full(4, 2.0)), "pr": ("x", numpy.full(
 data["pr"] = data.pr.chunk(2)
 def kill_program():
     os.killpg(0, signal.SIGKILL)
+def kill_watchdog():
+    from hashfold.arrays.output.deferred_writes import _latest_outputs
+    for earlier in _latest_outputs.values():
+        earlier._pending_templates._watchdog.kill()
 """
 EARLIER = xr.Dataset({"tas": ("x", np.ones(4)), "pr": ("x", np.ones(4))})
 
@@ -563,3 +628,62 @@ def test_final_template_can_be_filled_after_its_program(tmp_path: Path, ending: 
     run_crashing_program(path, "write = data.to_zarr(path, mode='w', compute=False)", ending)
     (EARLIER[["pr"]] + 1).to_zarr(path, region={"x": slice(4)})
     xr.testing.assert_equal(load_store(path), EARLIER + 1)
+
+
+def write_earlier_output(directory: Path, method: str) -> Path:
+    getattr(EARLIER, method)(path := directory / "output")
+    return path
+
+
+def load_backups(directory: Path) -> list[xr.Dataset]:
+    paths = directory.glob(".hashfold-earlier-*/0/new")
+    return [xr.load_dataset(path, engine="zarr" if path.is_dir() else None) for path in paths]
+
+
+@pytest.mark.parametrize("method", ["to_netcdf", "to_zarr"])
+@pytest.mark.parametrize(
+    "ending",
+    ["kill_watchdog(); kill_program()", "del write; kill_program()", "del write; 1 // 0"],
+    ids=["power loss", "dropped and killed", "dropped before an exception"],
+)
+def test_template_of_a_crashed_program_is_refused_and_has_a_backup(
+    lazy: xr.Dataset, tmp_path: Path, method: str, ending: str
+) -> None:
+    path = write_earlier_output(tmp_path, method)
+    run_crashing_program(path, f"write = data.{method}(path, mode='w', compute=False)", ending)
+    # Neither another output nor another variable fills the template.
+    lazy.to_netcdf(tmp_path / "other")
+    if method == "to_zarr":
+        lazy.to_zarr(path, group="night")
+        xr.testing.assert_equal(hashfold.open_dataset(path, group="night").compute(), SERIES)
+    with pytest.raises(hashfold.InvalidInputError, match=r"What it replaced is in .*-earlier-"):
+        hashfold.open_dataset(path)
+    [backup] = load_backups(tmp_path)
+    xr.testing.assert_equal(backup, EARLIER)
+    getattr(lazy, method)(path, mode="w")
+    assert not load_backups(tmp_path)
+
+
+@pytest.mark.parametrize("method", ["to_netcdf", "to_zarr"])
+def test_backup_outlasts_a_normal_exit_and_a_failed_rerun(
+    lazy: xr.Dataset, tmp_path: Path, method: str
+) -> None:
+    path = write_earlier_output(tmp_path, method)
+    run_crashing_program(path, f"data.{method}(path, mode='w', compute=False)", "sys.exit()")
+    assert hashfold.open_dataset(path).pr.isnull().all()
+    mixed = create_mixed_dataset(lazy)
+    with pytest.raises(ZeroDivisionError):
+        getattr(replace_blocks(mixed, lambda _: 1 // 0), method)(
+            path, mode="w", compute=False
+        ).compute()
+    [backup] = load_backups(tmp_path)
+    xr.testing.assert_equal(backup, EARLIER)
+    getattr(mixed, method)(path, mode="w", compute=False).compute()
+    assert not load_backups(tmp_path)
+
+
+def test_template_of_a_crashed_program_opens_once_it_is_filled(tmp_path: Path) -> None:
+    path = write_earlier_output(tmp_path, "to_zarr")
+    run_crashing_program(path, "data.to_zarr(path, mode='w', compute=False)", "kill_program()")
+    (EARLIER[["pr"]] + 1).to_zarr(path, region={"x": slice(4)})
+    xr.testing.assert_equal(hashfold.open_dataset(path).compute(), EARLIER + 1)

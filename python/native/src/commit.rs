@@ -69,6 +69,21 @@ fn create_staging_directory(python: Python<'_>, target: PathBuf) -> PyResult<(Pa
 }
 
 #[pyfunction]
+fn create_backup_directory(python: Python<'_>, target: PathBuf) -> PyResult<(PathBuf, Guard)> {
+    let staging = python
+        .detach(|| commit::StagingDirectory::create_backup(&target))
+        .map_err(convert_error)?;
+    Ok((staging.get_staged_path(), Guard::new(staging)))
+}
+
+#[pyfunction]
+fn retain_backup(python: Python<'_>, staged_path: PathBuf, record: String) -> PyResult<()> {
+    python
+        .detach(|| commit::StagingDirectory::retain_backup(&staged_path, record.as_bytes()))
+        .map_err(convert_error)
+}
+
+#[pyfunction]
 fn lock_output(python: Python<'_>, path: PathBuf) -> PyResult<Guard> {
     loop {
         match python.detach(|| commit::OutputLock::acquire(&path)) {
@@ -123,6 +138,8 @@ fn is_absent_entry(path: PathBuf) -> bool {
 pub fn add_bindings(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<Guard>()?;
     module.add_function(wrap_pyfunction!(commit_outputs, module)?)?;
+    module.add_function(wrap_pyfunction!(create_backup_directory, module)?)?;
+    module.add_function(wrap_pyfunction!(retain_backup, module)?)?;
     module.add_function(wrap_pyfunction!(create_staging_directory, module)?)?;
     module.add_function(wrap_pyfunction!(is_absent_entry, module)?)?;
     module.add_function(wrap_pyfunction!(link_tree, module)?)?;

@@ -8,6 +8,7 @@ from typing import Any, cast
 
 import pandas as pd
 import xarray as xr
+from fsspec.implementations.local import LocalFileSystem
 from zarr.abc.store import Store
 
 from hashfold import _native
@@ -29,6 +30,7 @@ from hashfold.arrays.input.versions import add_fingerprints, check_content_hash,
 from hashfold.arrays.input.zarr_store import open_zarr
 from hashfold.arrays.output import hooks  # noqa: F401 (it installs its hooks)
 from hashfold.arrays.output.encodings import widen_encodings
+from hashfold.arrays.output.retained_outputs import check_templates
 from hashfold.arrays.planning import kernels
 from hashfold.client import Client
 from hashfold.errors import InvalidInputError
@@ -263,6 +265,11 @@ def open_dataset(
         else match
         for match in expand_paths(paths, storage_options)
     ]
+    local_matches = [item for item in matches if isinstance(item.file_system, LocalFileSystem)]
+    check_templates(
+        [item.path for item in local_matches if item.file],
+        [f"{item.path}/{options.get('group') or ''}" for item in local_matches if not item.file],
+    )
     file_options = select_options(options, (*DECODING_OPTIONS, *GRIB_OPTIONS, *ZARR_OPTIONS))
     combining_options = select_options(options, COMBINING_OPTIONS)
     options_hash = _native.hash_blob(pickle.dumps(file_options))

@@ -8,6 +8,7 @@ the graph if it can, and otherwise the last task fails instead of discarding tha
 
 A program that holds the result may still compute it, so its crash also withdraws an unchanged
 template. A template is final once the result is dropped or pickled, or the program ends normally.
+Whatever it has replaced stays in a backup until it is filled. See `retained_outputs`.
 """
 
 import contextlib
@@ -26,10 +27,18 @@ from typing import Any
 
 from hashfold import _native
 from hashfold.arrays.output.pending_templates import get_pending_templates
+from hashfold.arrays.output.retained_outputs import (
+    RetainedOutput,
+    is_retained,
+    read_stamps,
+    release_backup,
+    retain_backup,
+)
 from hashfold.arrays.output.shared_chunks import SharedChunk, record_commit
 from hashfold.arrays.output.staging import (
     INTERNAL_PREFIXES,
     Identity,
+    list_file_statuses,
     lock_output,
     read_tree_identities,
 )
@@ -74,17 +83,6 @@ def lock_staging_directory(directory: Path, is_commit: bool) -> Iterator[None]:
         with contextlib.suppress(OSError):
             fcntl.flock(descriptor, fcntl.LOCK_UN)
         os.close(descriptor)
-
-
-def list_file_statuses(path: str) -> Iterator[tuple[str, os.stat_result]]:
-    """Of the file `path`, or of the files below it."""
-    with contextlib.suppress(FileNotFoundError):
-        if not os.path.isdir(path):
-            yield path, os.lstat(path)
-            return
-        for name in os.listdir(path):
-            if not name.startswith(INTERNAL_PREFIXES):
-                yield from list_file_statuses(f"{path}/{name}")
 
 
 def read_versions(path: Path) -> dict[str, str]:
@@ -169,6 +167,7 @@ def restore_copies(
         except ConcurrentWriteError:
             return False
         with contextlib.closing(retired_entries):
+            release_backup(copy)
             restore_relative_links(link_targets)
     return True
 
@@ -194,18 +193,23 @@ def withdraw_recorded_templates(records: list[Path]) -> None:
 class EarlierOutput:
     """Keeps the `changed_paths` of the output `root`, which a template is about to replace.
 
-    Its callers hold the output's lock.
+    Its callers hold the output's lock. With `unwritten_names`, which are those of a
+    `RetainedOutput`, the copy outlasts this process.
     """
 
-    def __init__(self, root: Path, changed_paths: Collection[Path]) -> None:
-        self._root = root
+    def __init__(
+        self, root: Path, changed_paths: Collection[Path], unwritten_names: Collection[str]
+    ) -> None:
+        self._root, self._unwritten_names = root, sorted(unwritten_names)
         self._pending_templates = get_pending_templates(os.getpid(), withdraw_recorded_templates)
         self._has_successor: bool = False
         # This template builds on the previous one, even after it has been withdrawn again.
         if previous := _latest_outputs.get(root):
             previous._has_successor = True
         _latest_outputs[root] = self
-        self._copy, self._guard = _native.create_staging_directory(root)
+        self._copy, self._guard = (
+            _native.create_backup_directory if unwritten_names else _native.create_staging_directory
+        )(root)
         self._copies = [self._copy / path.relative_to(root) for path in changed_paths]
         for path, copy in zip(changed_paths, self._copies, strict=True):
             copy.parent.mkdir(parents=True, exist_ok=True)
@@ -217,6 +221,16 @@ class EarlierOutput:
         self._versions: dict[Path, dict[str, str]] = {}
         # By key. Other regions may change these chunks without using the template.
         self.shared_chunks: dict[str, SharedChunk] = {}
+
+    def retain_copy(self, template: Path) -> contextlib.AbstractContextManager[None]:
+        """Encloses the commit of the staged `template`."""
+        if not (names := self._unwritten_names):
+            return contextlib.nullcontext()
+        replaced_stamps = read_stamps(self._copy, names)
+        stamps = read_stamps(self._root, names).items()
+        kept_stamps = {name: item for name, item in stamps if name not in replaced_stamps}
+        expected = kept_stamps | read_stamps(template, names)
+        return retain_backup(RetainedOutput(self._copy, self._root, names, expected), self._guard)
 
     def record_template(self, paths: Collection[Path]) -> None:
         """Any later change under `paths` means that the template is in use."""
@@ -240,10 +254,13 @@ class EarlierOutput:
         """Returns whether the earlier output has replaced the template."""
         # After a kill during this method, the copy may be incomplete.
         self._pending_templates.remove_record(self._copy.with_name(TEMPLATE_RECORD_NAME))
-        with contextlib.closing(self._guard):
+        try:
             return restore_copies(
                 self._root, self._copy, self._copies, self._link_targets, self._prepare_withdrawal
             )
+        finally:
+            if not is_retained(self._copy):
+                self._guard.close()
 
     def _prepare_withdrawal(self) -> bool:
         if self._has_successor and self._root in self._versions:

@@ -33,6 +33,7 @@ from hashfold.arrays.output.computing import (
 from hashfold.arrays.output.deferred_writes import wait_for_submitted_writes
 from hashfold.arrays.output.enclosing_store import split_store_path
 from hashfold.arrays.output.local_zarr import write_staged_store, write_unstaged_store
+from hashfold.arrays.output.retained_outputs import remove_obsolete_backups
 from hashfold.arrays.output.staged_files import defer_file, finish_deferred_write, stage_files
 from hashfold.arrays.output.value_hooks import is_checked, is_staged
 
@@ -234,13 +235,14 @@ def write_zarr(original: Original, item: Any, /, *args: Any, **options: Any) -> 
     options = bind_options(original, item, *args, **options)
     is_nested = is_checked()
     if is_nested or not (has_results(item) or remote_targets.is_repository_url(options)):
-        if (
-            not is_nested
-            and isinstance(path := _normalize_path(options.get("store")), str)
-            and not is_remote_uri(path)
-        ):
-            wait_for_submitted_writes(split_store_path(Path(path))[0].resolve())
-        return original(item, **options)
+        path = None if is_nested else _normalize_path(options.get("store"))
+        if not isinstance(path, str) or is_remote_uri(path):
+            return original(item, **options)
+        wait_for_submitted_writes(root := split_store_path(Path(path))[0].resolve())
+        result = original(item, **options)
+        if not is_deferred(item, options):
+            remove_obsolete_backups([root])
+        return result
     target, storage_options = options.get("store"), options.get("storage_options")
     if (remote := remote_targets.find_target(target, storage_options)) is not None:
         return write_remote_zarr(original, item, options, remote)

@@ -88,7 +88,7 @@ def write_once(
     if writer.writes_template:
         assert isinstance(store, StagedDirectory)
         return store.defer_commit(result, writer.writes_region)
-    store.remove_directory()
+    store.finish_commit()
     group = result.zarr_group
     result.zarr_group = zarr.Group(
         zarr.AsyncGroup(group.metadata, StorePath(store.target, group.path))

@@ -12,6 +12,8 @@ import sys
 from collections.abc import Callable
 from pathlib import Path
 
+from hashfold.arrays.output.retained_outputs import has_uncaught_exception
+
 WATCHDOG_PATH = Path(__file__).with_name("watchdog.py")
 
 
@@ -48,8 +50,7 @@ class PendingTemplates:
             return
         self._watchdog.kill()
         self._watchdog.communicate()
-        # An interactive session continues after an exception.
-        if hasattr(sys, "last_value") and not hasattr(sys, "ps1"):
+        if has_uncaught_exception():
             self._withdraw_templates([*self._records])
 
 

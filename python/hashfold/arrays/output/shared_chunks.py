@@ -2,7 +2,7 @@
 
 import itertools
 import weakref
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -24,6 +24,12 @@ class Region(NamedTuple):
     def is_disjoint(self, other: "Region") -> bool:
         pairs = zip(self.ranges, other.ranges, strict=False)
         return any(own.stop <= item.start or item.stop <= own.start for own, item in pairs)
+
+    def list_chunk_keys(self) -> Iterator[str]:
+        pairs = zip(self.ranges, self.chunk_shape, strict=True)
+        axes = [range(axis.start // step, -(-axis.stop // step)) for axis, step in pairs]
+        keys = map(self.metadata.encode_chunk_key, itertools.product(*axes))
+        return (f"{self.path}/{key}" for key in keys)
 
     def _select_chunk(self, key: str) -> tuple[slice, ...]:
         axes = [

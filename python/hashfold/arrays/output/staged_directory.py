@@ -17,6 +17,7 @@ from zarr.errors import NodeTypeValidationError
 from zarr.storage import LocalStore, MemoryStore
 
 from hashfold import _native
+from hashfold.arrays.output.deferred_targets import DeferredTargets
 from hashfold.arrays.output.deferred_writes import (
     CommitTask,
     EarlierOutput,
@@ -28,7 +29,9 @@ from hashfold.arrays.output.deferred_writes import (
     wait_for_submitted_writes,
 )
 from hashfold.arrays.output.group_commit import StoreChanges, commit_in_group, commit_store_changes
+from hashfold.arrays.output.postcondition import check_staged_store
 from hashfold.arrays.output.process_locks import lock_name
+from hashfold.arrays.output.retained_outputs import remove_obsolete_backups
 from hashfold.arrays.output.shared_chunks import Region, SharedChunk, find_region, record_commit
 from hashfold.arrays.output.staged_store import (
     METADATA_NAMES,
@@ -43,11 +46,12 @@ from hashfold.arrays.output.staged_store import (
 )
 from hashfold.arrays.output.staging import (
     Identity,
+    list_file_statuses,
     lock_output,
     read_file_identity,
     remove_staging_directory,
 )
-from hashfold.errors import ConcurrentWriteError, HashfoldError
+from hashfold.errors import ConcurrentWriteError, HashfoldError, InvalidInputError
 
 
 def list_keys(directory: Path) -> set[str]:
@@ -96,6 +100,9 @@ class StagedDirectory(StagedStore):
         self._keep_template: Callable[[], None] | None = None
         # By the path of the array.
         self.regions: dict[str, Region] = {}
+        # Those of `regions` whose values are Dask arrays.
+        self.dask_paths: set[str] = set()
+        self._targets: DeferredTargets | None = None
         # Of a withdrawn template's shared chunks, by key. The directory `base` has those chunks.
         self._shared_regions: dict[str, Region] = {}
         # By key, from before the last checks.
@@ -229,23 +236,33 @@ class StagedDirectory(StagedStore):
             self._retired_entries.close()
         remove_staging_directory(self._staged.root, self._guard)
 
+    def finish_commit(self) -> None:
+        self.remove_directory()
+        remove_obsolete_backups([self._root])
+
     def publish_template(self, is_region: bool) -> None:
         """Commits the changes so far, and keeps them in case that `_begin_writes` withdraws them.
 
         Other regions may be written meanwhile. They rely on the metadata of this one, so it stays.
         """
-        keys = self._list_replaced_keys() | self._staged_keys
+        keys = (replaced_keys := self._list_replaced_keys()) | self._staged_keys
         paths = [
             self._root / key
             for key in keys
             if not any(prefix in keys for prefix in list_prefixes(key) if prefix != key)
             if not (is_region and is_metadata(key))
         ]
-        earlier, source = EarlierOutput(self._root, paths), self._staged.root
+        # A region's template has only the values that the call asks for.
+        replaces_values = not is_region and not all(
+            is_metadata(name) for path in paths for name, _ in list_file_statuses(str(path))
+        )
+        earlier = EarlierOutput(self._root, paths, self.dask_paths if replaces_values else ())
+        source = self._staged.root
         copy, guard = _native.create_staging_directory(self._root)
         with contextlib.closing(guard):
             _native.link_tree(source, copy)
-            self._commit_directory(copy).close()
+            with earlier.retain_copy(copy):
+                self._commit_directory(copy).close()
         for key in [key for key in self._staged_keys if is_region and is_metadata(key)]:
             (source / key).unlink()
             self._staged_keys.remove(key)
@@ -261,6 +278,9 @@ class StagedDirectory(StagedStore):
         self._staged_keys, self._deleted_keys, self._cleared_prefixes = set(), set(), set()
         self._has_template, self.target = True, self._open_target()
         self.record_encodings()
+        regions = {path: self.regions[path] for path in self.dask_paths}
+        self._targets = DeferredTargets(self._root, self._directory, regions)
+        self._targets.record_template(self.target, lambda path: is_under(path, replaced_keys))
 
     def _begin_writes(self) -> None:
         with lock_name(str(self._directory)):
@@ -305,6 +325,21 @@ class StagedDirectory(StagedStore):
                 self._staged_keys.add(key)
                 self._deleted_keys.discard(key)
 
+    def _check_targets(self) -> None:
+        assert self._targets is not None
+        keys = (self._staged_keys | self._deleted_keys) - self._read_hashes.keys()
+        chunk_keys = (
+            key for key in keys if is_under(key, self.dask_paths) and not is_metadata(key)
+        )
+        self._targets.check_chunks(
+            self._staged.root, (key for key in chunk_keys if not self.is_cleared(key))
+        )
+        self._targets.check_arrays(self, self._has_template)
+        try:
+            check_staged_store(self)
+        except InvalidInputError as error:
+            raise ConcurrentWriteError(f"after another write, {error}") from None
+
     def _prepare_deferred_changes(self) -> StoreChanges:
         self._reopen_target()
         self.record_identities()
@@ -313,6 +348,7 @@ class StagedDirectory(StagedStore):
         self.check_fixed_arrays()
         self._merge_shared_chunks()
         self.check_updated_chunks()
+        self._check_targets()
         changes = self._describe_changes(self._staged.root)
         listed = {str(path.relative_to(self._root)): item for path, item in identities.items()}
         return changes._replace(
@@ -331,7 +367,7 @@ class StagedDirectory(StagedStore):
         )
         chunk_keys = self._staged_keys if stores_only_chunks else None
         commit_in_group(self._root, self._prepare_deferred_changes, chunk_keys)
-        self.remove_directory()
+        self.finish_commit()
 
     def defer_commit(self, writes: Any, is_region: bool) -> Any:
         """After `publish_template`. Returns a `Delayed` that runs `writes` and commits them."""
@@ -347,8 +383,9 @@ class StagedDirectory(StagedStore):
         if self._is_exported or self._is_deferred:
             self._check_directory()
 
-    def _exclude_commit(self) -> contextlib.AbstractContextManager[None]:
-        if not self._is_deferred:
+    def _exclude_commit(self, key: str) -> contextlib.AbstractContextManager[None]:
+        # Only the commit itself changes the metadata of a deferred write.
+        if not self._is_deferred or is_metadata(key):
             return contextlib.nullcontext()
         return lock_staging_directory(self._directory, is_commit=False)
 
@@ -360,11 +397,11 @@ class StagedDirectory(StagedStore):
         return value
 
     async def set(self, key: str, value: Buffer) -> None:
-        with self._exclude_commit():
+        with self._exclude_commit(key):
             await super().set(key, value)
 
     async def delete(self, key: str) -> None:
-        with self._exclude_commit():
+        with self._exclude_commit(key):
             await super().delete(key)
             if self._guard is None:
                 self._write_record(key, "deleted")

@@ -13,6 +13,7 @@ from typing import Any
 from hashfold import _native
 from hashfold.arrays.output import deferred_writes
 from hashfold.arrays.output.open_files import keep_inode, must_keep_inode
+from hashfold.arrays.output.retained_outputs import remove_obsolete_backups
 from hashfold.arrays.output.staging import (
     Identity,
     lock_output,
@@ -102,6 +103,8 @@ def stage_files(paths: Sequence[Path], keeps_contents: bool) -> Iterator[list[Pa
             identities |= read_earlier_file(path, staged_paths[path], keeps_contents)
         yield [staged_paths[path] for path in paths]
         commit_files(staged_paths, identities)
+    if not keeps_contents:
+        remove_obsolete_backups(paths)
 
 
 class DeferredFile:
@@ -120,7 +123,8 @@ class DeferredFile:
     def _commit_copy(self, identities: Mapping[Path, Identity]) -> None:
         copy = self.staged_path.with_name("copy")
         shutil.copyfile(self.staged_path, copy)
-        commit_files({self._path: copy}, identities)
+        with self._earlier.retain_copy(copy) if self._earlier else contextlib.nullcontext():
+            commit_files({self._path: copy}, identities)
         copy.unlink(missing_ok=True)
 
     def publish_template(
@@ -133,7 +137,9 @@ class DeferredFile:
             identities = read_earlier_file(path, self.staged_path, keeps_contents)
             self.writes = write_file(self.staged_path)
             # A file that is overwritten in place has no earlier inode to return to.
-            self._earlier = None if keeps_inode else deferred_writes.EarlierOutput(path, [path])
+            if not keeps_inode:
+                unwritten_names = [""] if path.exists() and path.stat().st_size else []
+                self._earlier = deferred_writes.EarlierOutput(path, [path], unwritten_names)
             self._commit_copy(identities)
             if self._earlier is not None:
                 self._earlier.record_template([path])
@@ -165,6 +171,7 @@ class DeferredFile:
             with exclude_writers(self._path, keeps_contents=False):
                 commit_files({self._path: self.staged_path}, {self._path: self._identity})
         remove_staging_directory(self.staged_path, self.guard)
+        remove_obsolete_backups([self._path])
 
 
 # Those whose graphs have not been computed.

@@ -1,8 +1,9 @@
 """What the writers of local files and directories share. The commit itself is in Rust."""
 
 import contextlib
+import os
 import shutil
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 from hashfold import _native
@@ -20,6 +21,17 @@ def read_file_identity(path: Path) -> Identity:
     except (FileNotFoundError, NotADirectoryError):
         return None
     return status.st_ino, status.st_size, divmod(status.st_mtime_ns, 10**9)
+
+
+def list_file_statuses(path: str) -> Iterator[tuple[str, os.stat_result]]:
+    """Of the file `path`, or of the files below it."""
+    with contextlib.suppress(FileNotFoundError):
+        if not os.path.isdir(path):
+            yield path, os.lstat(path)
+            return
+        for name in os.listdir(path):
+            if not name.startswith(INTERNAL_PREFIXES):
+                yield from list_file_statuses(f"{path}/{name}")
 
 
 def read_tree_identities(paths: Iterable[Path]) -> dict[Path, Identity]:

@@ -12,12 +12,16 @@ from pathlib import Path
 
 # From `LOCK_NAME` in `crates/client/src/commit/locks.rs`.
 LOCK_NAME = "lock"
+# Beside a record. It tells readers that the holder of the lock is not the template's program.
+CRASH_MARKER_NAME = "crashed"
 
 
 def lock_staging_directories(records: list[Path]) -> None:
     """Until this process ends, so that no other writer removes them as abandoned."""
     locked_inodes = set()
     for record in records:
+        with contextlib.suppress(OSError):
+            record.with_name(CRASH_MARKER_NAME).touch()
         # The directory was removed, or its file system has no locks.
         with contextlib.suppress(OSError):
             path = record.parents[1] / LOCK_NAME

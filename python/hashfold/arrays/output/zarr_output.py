@@ -17,6 +17,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from xarray.backends.zarr import _get_mappers
 from xarray.core.utils import is_remote_uri
+from xarray.namedarray.pycompat import is_chunked_array
 from zarr.abc.store import Store
 from zarr.buffer import default_buffer_prototype
 from zarr.storage import FsspecStore, LocalStore, StorePath
@@ -224,6 +225,8 @@ class ZarrWriter:
             self.store.regions[target.path] = Region(
                 target.path, target.metadata, target.shards or target.chunks, ranges
             )
+            if is_chunked_array(source) and not isinstance(source, LazyArray):
+                self.store.dask_paths.add(target.path)
         if self.records_regions:
             record_region(target, start, source.shape, self.writes_region)
         elif source.shape == target.shape:
