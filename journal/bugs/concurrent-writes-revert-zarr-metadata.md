@@ -25,5 +25,5 @@ again. Two changes of one shape are an error. The lock also covers a region writ
 
 ## Cost
 
-Each staged document is read once more. Zarr has no lock or conditional write, so another program, or a bucket's writer on
-another machine, can still write between that read and the commit.
+Each staged document is read once more. Zarr has no lock or conditional write, so a bucket's writer on
+another machine can still write between that read and the commit. A local commit [detects that](commit-loses-concurrent-change.md).

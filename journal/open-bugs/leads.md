@@ -6,13 +6,11 @@ The independent tests saw these once, or found them by reading. Each needs a scr
 
 - In one load run of lazy graphs with 2 MiB caches and erased disks, six succeeded jobs had unexpected prices, such as 919 and 924 for
   two tenants' runs of one graph. Nine further runs, with 8,957 jobs and 35 erasures, showed none, and neither did a later test.
-- Another program can change Zarr metadata or a shared chunk between a write's last check
-  and its commit ([why](../bugs/concurrent-writes-revert-zarr-metadata.md)).
 - A reader that follows a commit's link while the writer removes its directory may read a fill value.
 - A user's own `xarray.concat` may round coordinates.
 - xclim's `standardized_streamflow_index` once gave 8.21 instead of the local 7.42, possibly from an ill-conditioned fit. Of 1,560 random
   expressions, 16 differed from xarray's, apparently by rounding, infinities or time units. They were not traced. Another 1,500 chains
-  had one difference, [in `arccosh`](../bugs/arccosh-of-negative-number.md). A zero from `floor_divide` is always positive, and NumPy's may be negative.
+  had one difference, [in `arccosh`](../bugs/arccosh-of-negative-number.md).
 - A restart drops the test of a doubted node that is down. Its earlier results are still reviewed.
 - In a user's function, NaN becomes 0 as an integer, and so does a negative float as `uint8`. NumPy leaves both undefined.
 - After a rollback, a delayed deletion may take a later upload of a tree if the log has lost that tree's root
