@@ -505,7 +505,7 @@ def test_deferred_write_is_refused_after_its_target_was_replaced(
 ) -> None:
     SERIES.to_zarr(path := tmp_path / "output", encoding=CHUNK_ENCODING)
     options: Any = {"region": "auto"} if is_region else {"mode": "w"}
-    mixed, later = create_mixed_dataset(lazy), create_mixed_dataset(SERIES + 7)
+    mixed, later = create_mixed_dataset(lazy), create_mixed_dataset(SERIES) + 7
     write = mixed.to_zarr(path, compute=False, **options)
     if later_write == "labels":
         later[["tas"]].assign_coords(x=SERIES.x + 1).compute().to_zarr(path, mode="a")
