@@ -3,6 +3,7 @@
 Unpatched, C's `long` is the default integer, `int32` and the index type `intp`. The patches make
 the first `long long` and the second `int`. Only indexes remain `long`: NumPy accepts `int64`
 wherever it needs one, and checks the range of a 64-bit integer or a float that it casts to one.
+A cast of a float that C leaves undefined gets the value that it has on x86-64.
 Every byte here affects the interpreter's hash.
 """
 
@@ -44,6 +45,18 @@ DOUBLE_CASTS = (*range(9631, 9635), *range(9847, 9851))
 LONG_DOUBLE_CASTS = (*range(9703, 9707), *range(9919, 9923))
 # Their unrolled loops have six conversions, but those of aligned `long double` have seven.
 CONVERSION_COUNT, CONVERSION_COUNT_OVERRIDES = 6, {9703: 7, 9705: 7}
+# For `half`, `float`, `double`, `cfloat` and `cdouble`: the first of its casts to integers, whether
+# it is computed as a `double`, and the number of conversions in each cast.
+INTEGER_CASTS = (
+    (9455, False, 3),
+    (9527, False, CONVERSION_COUNT),
+    (9599, True, CONVERSION_COUNT),
+    (9743, False, CONVERSION_COUNT),
+    (9815, True, CONVERSION_COUNT),
+)
+VARIANT_COUNT = 4
+# Among the ten integer types. `FLOAT_CONVERSIONS` covers these casts.
+LONG_CAST_OFFSET = 8
 # The compiler's conversions of `long double` to `int` and to `double`.
 FIXTFSI, TRUNCTFDF2 = 89079, 89089
 
@@ -57,6 +70,8 @@ I32_EQ, I32_NE, I32_LE_U, I32_GE_S = b"\x46", b"\x47", b"\x4d", b"\x4e"
 IF, I32_LOAD, I64_NE, I64_EXTEND32_S = b"\x04\x40", b"\x28\2\0", b"\x52", b"\xc4"
 F64_CONST, F64_LT, F64_ABS, F64_PROMOTE_F32 = b"\x44", b"\x63", b"\x99", b"\xbb"
 I32_TRUNC_SAT_F32, I32_TRUNC_SAT_F64, I64_TRUNC_SAT_F64 = b"\xfc\0", b"\xfc\2", b"\xfc\6"
+I64_CONST, I32_SHL, I64_SHL, I64_XOR, I32_WRAP_I64 = b"\x42", b"\x74", b"\x86", b"\x85", b"\xa7"
+F64_GE, F64_SUB, SELECT = b"\x66", b"\xa1", b"\x1b"
 # Loads of an array's `descr`, a descriptor's `type_num`, and the `flags` of a cast's context.
 LOAD_DESCRIPTOR, LOAD_TYPE_NUMBER, LOAD_FLAGS = b"\x28\2\x1c", b"\x28\2\x10", b"\x2d\0\x10"
 SAFE_CASTING, SAME_VALUE_FLAG = 2, 1
@@ -119,17 +134,49 @@ def append_conversion(
     value = b"".join(GET_LOCAL + bytes([index]) for index in range(len(parameter_types)))
     integer = value + to_double + I64_TRUNC_SAT_F64
     body = b"\0" + integer + integer + I64_EXTEND32_S + I64_NE
-    body += value + to_double + F64_ABS + F64_CONST + struct.pack("<d", 2**63) + F64_LT + I32_AND
+    body += value + to_double + F64_ABS + push_double(2**63) + F64_LT + I32_AND
     body += IF + push_constant(VALUE_ERROR_ADDRESS) + I32_LOAD + push_constant(MESSAGE_ADDRESS)
     body += push_constant(0) + call_function(fatal_error) + END + value + to_long + END
     return append_function(sections, b"\x60" + add_length(parameter_types) + b"\1\x7f", body)
 
 
+def push_double(value: float) -> bytes:
+    return F64_CONST + struct.pack("<d", value)
+
+
+def append_truncations(sections: dict[int, bytes]) -> list[tuple[int, bytes]]:
+    """Adds x86-64's conversions of a `double`, which give the least integer instead of saturating.
+
+    Returns an entry for each integer type in the order of its casts: the second byte of the
+    instruction that converts a `float` to it, and the replacement for a `double`.
+    """
+
+    def append_truncation(result_type: bytes, body: bytes) -> bytes:
+        function_type = b"\x60\1\x7c\1" + result_type
+        return call_function(append_function(sections, function_type, b"\0" + body + END))
+
+    value, limit = GET_LOCAL + b"\0", push_double(2**63)
+    min_int32 = push_constant(1) + push_constant(31) + I32_SHL
+    min_int64 = I64_CONST + b"\1" + I64_CONST + encode_integer(63) + I64_SHL
+    body = value + I32_TRUNC_SAT_F64 + min_int32 + value + push_double(2**31) + F64_LT + SELECT
+    to_int32 = append_truncation(b"\x7f", body)
+    body = value + I64_TRUNC_SAT_F64 + min_int64 + value + limit + F64_LT + SELECT
+    to_int64 = append_truncation(b"\x7e", body)
+    body = value + limit + F64_SUB + to_int64 + min_int64 + I64_XOR + value + to_int64
+    to_uint64 = append_truncation(b"\x7e", body + value + limit + F64_GE + SELECT)
+    unsigned = [(1, to_int32)] * 2 + [(1, to_int64 + I32_WRAP_I64)] * 2 + [(5, to_uint64)]
+    return unsigned + [(0, to_int32)] * 4 + [(4, to_int64)]
+
+
 def patch_code(sections: dict[int, bytes]) -> None:
     cast_rule, fatal_error = append_cast_rule(sections), append_fatal_error(sections)
+    truncations = append_truncations(sections)
+    _, to_long = truncations[LONG_CAST_OFFSET]
     conversions = [
-        (indexes, to_long, append_conversion(sections, fatal_error, types, to_double, to_long))
-        for indexes, types, to_double, to_long in FLOAT_CONVERSIONS
+        (indexes, old, append_conversion(sections, fatal_error, types, to_double, new))
+        for indexes, types, to_double, old in FLOAT_CONVERSIONS
+        # A `double` cannot hold every `long double`.
+        for new in [old if indexes is LONG_DOUBLE_CASTS else to_double + to_long]
     ]
     stream = io.BytesIO(sections[CODE])
     bodies = [stream.read(read_integer(stream)) for _ in range(read_integer(stream))]
@@ -171,10 +218,16 @@ def patch_code(sections: dict[int, bytes]) -> None:
     for index in CASTS_TO_LONG:
         patch_function(index, flag_test + I32_AND, flag_test + I32_OR)
         patch_function(index, CALL + encode_relocation(GIL_ERROR), call_function(fatal_error))
-    for indexes, to_long, conversion in conversions:
+    for indexes, old, conversion in conversions:
         for index in indexes:
             expected_count = CONVERSION_COUNT_OVERRIDES.get(index, CONVERSION_COUNT)
-            patch_function(index, to_long, call_function(conversion), expected_count)
+            patch_function(index, old, call_function(conversion), expected_count)
+    for first_index, is_double, expected_count in INTEGER_CASTS:
+        for offset, (opcode, call) in enumerate(truncations):
+            old, start = bytes([0xFC, opcode + 2 * is_double]), first_index + VARIANT_COUNT * offset
+            new = call if is_double else F64_PROMOTE_F32 + call
+            for index in range(start, start + VARIANT_COUNT) if offset != LONG_CAST_OFFSET else ():
+                patch_function(index, old, new, expected_count)
     sections[CODE] = encode_integer(len(bodies)) + b"".join(map(add_length, bodies))
 
 

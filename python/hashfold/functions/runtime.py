@@ -50,7 +50,7 @@ class RuntimeFile(NamedTuple):
 
 
 INTERPRETER = RuntimeFile(
-    "python.wasm", "d2961327f7450e23f39b86781e245242f0412d0be90685073add026680f7f6b9"
+    "python.wasm", "e29c946685099a8b6c99469ab6de0a8e6e14ada3cae657a6a6f62b04f57bf7db"
 )
 LIBRARIES = (
     RuntimeFile(
