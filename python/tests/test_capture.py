@@ -1,5 +1,6 @@
 """A captured function is identified by exactly what it uses, and behaves like the original."""
 
+import collections
 import contextlib
 import dataclasses
 import enum
@@ -439,3 +440,94 @@ def test_xarray_objects_keep_their_indexes() -> None:
         xr.testing.assert_identical(actual, item)
         assert set(actual.xindexes) == set(item.xindexes)
         xr.testing.assert_identical(actual.unstack(), item.unstack())
+
+
+class Weights(np.ndarray): ...
+
+
+class Rounder(functools.partial[Any]): ...
+
+
+class Table(collections.defaultdict[str, float]):
+    factor = 1
+
+    def __init__(self) -> None:
+        super().__init__(float)
+
+
+class Tally(collections.Counter[str]):
+    factor = 1
+
+
+def test_subclass_of_a_library_class_keeps_its_state() -> None:
+    weights, rounder = np.arange(4.0).view(Weights), Rounder(np.round, decimals=1)
+    table, tally, error = Table(), Tally("aab"), RangeError(1, 2)
+    items: list[Any] = [weights, rounder, table, tally, error]
+    for item in items:
+        item.factor = 3
+    table["a"] = 5
+
+    def read_state() -> Any:
+        factors = [(type(item).__name__, item.factor) for item in items]
+        return (
+            float(weights.sum()),
+            rounder(0.26),
+            table["a"],
+            table["b"],
+            {**tally},
+            error.args,
+            factors,
+        )
+
+    assert run_script(read_state) == read_state()
+
+
+class Kelvin:
+    def __set__(self, instance: Any, celsius: float) -> None:
+        vars(instance)["limit"] = celsius + 273
+
+
+class Threshold:
+    limit = Kelvin()
+
+
+class KelvinLimits(Limits):
+    def __new__(cls, low: float, high: float) -> "KelvinLimits":
+        return super().__new__(cls, low + 273, high + 273)
+
+
+class KelvinNumber(float):
+    def __new__(cls, celsius: float) -> "KelvinNumber":
+        return super().__new__(cls, celsius + 273)
+
+
+class KelvinTable(dict[str, float]):
+    def __setitem__(self, key: str, celsius: float) -> None:
+        super().__setitem__(key, celsius + 273)
+
+
+def test_captured_instance_is_not_converted_again() -> None:
+    threshold, table = Threshold(), KelvinTable()
+    threshold.limit = table["high"] = 25
+    limits, number = KelvinLimits(0, 25), KelvinNumber(25)
+    values = run_script(lambda: (threshold.limit, table["high"], limits.high, float(number)))
+    assert values == (298,) * 4
+
+
+def test_class_keeps_its_annotations_and_its_members_their_attributes() -> None:
+    class Corrections:
+        __slots__ = ("offset",)
+        bias: float = 1
+        lock: Any
+
+    class Season(enum.Enum):
+        WINTER = 1
+
+    vars(Season.WINTER)["weight"] = 3
+    table = {np.nan: 5}
+
+    def describe_classes() -> Any:
+        annotations, weight = Corrections.__annotations__, vars(Season.WINTER).get("weight")
+        return [*annotations], annotations["bias"], Corrections.__slots__, weight, table.get(np.nan)
+
+    assert run_script(describe_classes) == describe_classes()

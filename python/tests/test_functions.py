@@ -7,6 +7,7 @@ import dataclasses
 import functools
 import importlib
 import os
+import platform
 import subprocess
 import sys
 import traceback
@@ -562,17 +563,18 @@ def test_own_package_keeps_values_that_differ_at_each_import(
 
 
 @needs_runtime
-@pytest.mark.xfail(
-    raises=hashfold.UnsupportedOperationError,
-    strict=True,
-    reason="each import has another state",
-)
 def test_own_package_may_have_an_unused_generator_without_a_seed(
     arrays: Arrays, table_package: Any
 ) -> None:
-    Path(table_package.__file__).write_text(TABLE_MODULE.replace("default_rng(0)", "default_rng()"))
+    source = TABLE_MODULE.replace("default_rng(0)", "default_rng()")
+    source += "def draw_samples(values):\n    return GENERATOR.random(len(values))\n"
+    Path(table_package.__file__).write_text(source)
     importlib.reload(table_package)
-    apply_function(table_package.get_settings, arrays[0], output_dtypes=[float])
+    values = xr.ones_like(arrays[0][:5, 0, 0]).chunk(-1)
+    result = apply_function(table_package.get_settings, values, output_dtypes=[float])
+    assert result.values.tolist() == table_package.get_settings(None).tolist()
+    with pytest.raises(hashfold.StepFailedError, match=r"tablelib.GENERATOR, which has no seed"):
+        apply_function(table_package.draw_samples, values, output_dtypes=[float]).compute()
 
 
 @needs_runtime
@@ -767,3 +769,118 @@ def test_failed_call_is_repeated_locally(cluster: hashfold.Client, arrays: Array
         failure.value.rerun_locally()
     frame = traceback.extract_tb(local_failure.tb)[-1]
     assert (frame.filename, frame.line) == (__file__, 'raise OverflowError("too warm")')
+
+
+@needs_runtime
+def test_own_package_has_the_files_of_a_linked_directory(
+    series: xr.DataArray, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    for name in ("linkedlib", "corrections"):
+        (tmp_path / name).mkdir()
+    (tmp_path / "corrections/bias.txt").write_text("10")
+    (tmp_path / "linkedlib/corrections").symlink_to("../corrections")
+    (tmp_path / "linkedlib/__init__.py").write_text(
+        "import pathlib\n"
+        "def sum_corrections(values):\n"
+        "    paths = pathlib.Path(__file__).with_name('corrections').glob('*.txt')\n"
+        "    return sum(float(path.read_text()) for path in paths)\n"
+    )
+    monkeypatch.setattr(sys, "path", [*sys.path])
+    hashfold.use_packages(tmp_path / "linkedlib")
+    assert apply_to_series(importlib.import_module("linkedlib").sum_corrections, series) == 10
+    del sys.modules["linkedlib"]
+    (tmp_path / "corrections/loop").symlink_to(".")
+    with pytest.raises(hashfold.InvalidInputError, match="a directory that contains it"):
+        hashfold.use_packages(tmp_path / "linkedlib")
+
+
+@needs_runtime
+def test_numba_function_widens_booleans_and_shifted_bytes(series: xr.DataArray) -> None:
+    compute_code: Any = numba.njit(lambda x: (x[9] >= 0) + (x[9] >= 0) + (np.uint8(3) << 7))
+
+    def compute_codes(values: Any) -> Any:
+        # Outside the Numba function, NumPy's rules hold.
+        return compute_code(values) + 1000 * ((values[9] >= 0) + (values[9] >= 0))
+
+    assert apply_to_series(compute_codes, series) == compute_codes(series.to_numpy()) == 1386
+    with pytest.raises(hashfold.StepFailedError, match="negating a bool"):
+        apply_to_series(numba.njit(lambda x: ~(len(x) > 1)), series)
+
+
+@needs_runtime
+@pytest.mark.parametrize("name", ["concatenate", "dot"])
+def test_array_class_recognizes_numpy_function(series: xr.DataArray, name: str) -> None:
+    class DuckArray:
+        def __array_function__(self, function: Any, *_: Any) -> Any:
+            return 7 if function is getattr(np, name) else NotImplemented
+
+    def call_function(_: Any) -> Any:
+        arrays: Any = [DuckArray(), DuckArray()]
+        return np.concatenate(arrays) if name == "concatenate" else np.dot(*arrays)
+
+    assert apply_to_series(call_function, series) == 7
+
+
+@needs_runtime
+@pytest.mark.parametrize("boundary", ["none", "reflect"])
+def test_block_function_gets_the_arguments_of_dask(series: xr.DataArray, boundary: str) -> None:
+    def apply_weights(row: Any) -> Any:
+        matrix: Any = np.broadcast_to(row, (2, 6))
+        options: Any = {"depth": (0, 1), "boundary": boundary, "dtype": float}
+        if isinstance(row, dask.array.Array):
+            options["depth"] = [(0, 1), (1,)]
+        arrays = matrix.rechunk((2, 3)), row + 1
+        return dask.array.map_overlap(lambda x, w: x * w / w.sum(), *arrays, **options).compute()
+
+    row = series[:6].chunk(3).data
+    expected = apply_weights(xr.DataArray(series[:6].to_numpy()).chunk(3).data)
+    np.testing.assert_allclose(apply_weights(row), expected)
+    with pytest.raises(hashfold.UnsupportedOperationError, match="block_id"):
+        row.map_blocks(functools.partial(lambda block, block_id=None: block), dtype=float)
+
+
+@needs_runtime
+def test_own_package_has_the_subclasses_of_the_imported_modules(
+    series: xr.DataArray, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    (directory := tmp_path / "pluginlib").mkdir()
+    (directory / "__init__.py").write_text(
+        "class Plugin: ...\ndef count_plugins(values): return len(Plugin.__subclasses__())\n"
+    )
+    (directory / "bias.py").write_text("import pluginlib\nclass Bias(pluginlib.Plugin): ...\n")
+    (directory / "compiled.py").write_text("import google_crc32c\n")
+    monkeypatch.setattr(sys, "path", [*sys.path])
+    hashfold.use_packages(directory)
+    names = ("pluginlib", "pluginlib.bias", "pluginlib.compiled")
+    package, *_ = map(importlib.import_module, names)
+    assert apply_to_series(package.count_plugins, series) == 1
+    for name in names:
+        del sys.modules[name]
+
+
+@needs_runtime
+def test_undefined_cast_has_the_value_of_x86(series: xr.DataArray) -> None:
+    def check_casts(_: Any) -> Any:
+        values = [np.nan, np.inf, -np.inf, -1.5, 300, 2.5]
+        expected = {
+            "i1": [0, 0, 0, -1, 44, 2],
+            "u1": [0, 0, 0, 255, 44, 2],
+            "i2": [0, 0, 0, -1, 300, 2],
+            "u2": [0, 0, 0, 2**16 - 1, 300, 2],
+            "i4": [-(2**31)] * 3 + [-1, 300, 2],
+            "u4": [0, 0, 0, 2**32 - 1, 300, 2],
+            "i8": [-(2**63)] * 3 + [-1, 300, 2],
+            "u8": [2**63, 0, 2**63, 2**64 - 1, 300, 2],
+        }
+        for source in ("f2", "f4", "f8", "c8", "c16"):
+            for target, integers in expected.items():
+                # With a stride, no compiler vectorizes the cast.
+                actual = np.repeat(np.array(values, source), 2)[::2].astype(target).tolist()
+                assert actual == integers, (source, target, actual)
+        assert np.full(9, np.nan).astype(int).tolist() == [-(2**63)] * 9
+        assert np.array([2.0**63, 1.5e19]).astype("u8").tolist() == [2**63, 15 * 10**18]
+        return 0
+
+    if platform.machine() == "x86_64":
+        check_casts(None)
+    apply_to_series(check_casts, series)

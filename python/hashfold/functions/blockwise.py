@@ -59,8 +59,11 @@ def map_grid(
 
 
 def bind_options(function: Callable[..., Any], options: dict[str, Any]) -> Callable[..., Any]:
-    parameters = inspect.signature(function).parameters if inspect.isfunction(function) else {}
-    if names := sorted({"block_id", "block_info"} & parameters.keys()):
+    try:
+        parameters = {*inspect.signature(function).parameters}
+    except (TypeError, ValueError):
+        parameters = set()
+    if names := sorted({"block_id", "block_info"} & parameters):
         refuse_operation(f"A function with the parameters {names}")
     options = {key: value for key, value in options.items() if key not in ("name", "token")}
     return functools.partial(function, **options)
@@ -124,23 +127,23 @@ def map_overlap(
     options.pop("allow_rechunk", None)
     arrays: list[Any] = list(map(convert_to_lazy, args))
     grid, ndim = find_grid(arrays), max(array.ndim for array in arrays)
-    arrays = list(np.broadcast_arrays(*arrays))
     wide_grid, kept_indexes = [], []
     for axis, cuts in enumerate(grid):
         before, after = np.broadcast_to(get_axis_option(depth, axis, ndim, 0), 2).tolist()
         mode, offset = get_axis_option(boundary, axis, ndim, "none"), 0
+        padding: Any = None
         if mode != "none":
-            widths = [(before, after) if index == axis else (0, 0) for index in range(ndim)]
-            padding: Any = (
-                {"mode": PADDING_MODES[mode]}
-                if isinstance(mode, str)
-                else {"constant_values": mode}
-            )
-            arrays, offset = [np.pad(array, widths, **padding) for array in arrays], before
+            is_named, offset = isinstance(mode, str), before
+            padding = {"mode": PADDING_MODES[mode]} if is_named else {"constant_values": mode}
         starts = np.maximum(cuts[:-1] + offset - before, 0)
-        stops = np.minimum(cuts[1:] + offset + after, arrays[0].shape[axis])
+        stops = np.minimum(cuts[1:] + offset + after, cuts[-1] + (before + after if padding else 0))
         indexes = np.concatenate(list(map(np.arange, starts, stops)))
-        arrays = [np.take(array, indexes, axis) for array in arrays]
+        for index, array in enumerate(arrays):
+            # The function gets an argument that is broadcast along this axis as it is.
+            if (own_axis := axis - ndim + array.ndim) >= 0 and array.shape[own_axis] == cuts[-1]:
+                widths = [(before, after) if i == own_axis else (0, 0) for i in range(array.ndim)]
+                padded = np.pad(array, widths, **padding) if padding else array
+                arrays[index] = np.take(padded, indexes, own_axis)
         wide_grid.append(np.cumsum([0, *(stops - starts)]))
         shifts = wide_grid[-1][:-1] + offset - starts
         kept_indexes.append(np.arange(cuts[-1]) + np.repeat(shifts, np.diff(cuts)))

@@ -8,6 +8,7 @@ members of mounted `packages`.
 
 import abc
 import base64
+import contextlib
 import datetime
 import enum
 import functools
@@ -179,6 +180,13 @@ def apply_setting(current: Any, setting: Any) -> Any:
     return current
 
 
+def import_modules(names: Sequence[str]) -> None:
+    """Runs in the sandbox. A module that cannot be imported fails only where it is used."""
+    for name in names:
+        with contextlib.suppress(ImportError):
+            importlib.import_module(name)
+
+
 class Script(NamedTuple):
     text: str
     # The packages that it imports, for `packages.load_packages`.
@@ -204,6 +212,9 @@ class ScriptWriter:
         if name := packages.find_package(module_name, self._mounts_installed):
             self.package_names.add(name)
         return name is not None
+
+    def is_library_class(self, cls: type) -> bool:
+        return is_library(cls.__module__)
 
     def _is_own_module(self, value: Any) -> bool:
         return isinstance(value, ModuleType) and not self._can_import(value.__name__)
@@ -232,6 +243,9 @@ class ScriptWriter:
         """Copies the variables of local packages, and others' `OPTIONS`."""
         local_names = {item.name for item in packages.load_packages(self.package_names)}
         local_names = set(filter(packages.is_local_package, local_names))
+        # An import may define subclasses or register plugins, so the order is this process's.
+        if names := tuple(name for name in [*sys.modules] if name.partition(".")[0] in local_names):
+            self.statements.append(self.encode_call(self.encode_value(import_modules), names))
         for module_name, module in sorted(sys.modules.items()):
             package = module_name.partition(".")[0]
             target = f"vars(import_module({module_name!r}))"
@@ -267,10 +281,17 @@ class ScriptWriter:
         settings.package_names.update(self.package_names)
         settings.restore_settings()
         stale = package_state.find_stale_variables(settings.join_statements(), local_packages)
+        unseeded = package_state.select_unseeded_generators(stale, local_packages)
         for path, variable in stale.items():
+            if variable is not None and path in unseeded:
+                subject = f"the random generator {'.'.join(path)}, which has no seed,"
+                expression = objects.encode_uncaptured(self, subject.replace("'", ""))
+                self.statements.append(f"{variable.target} = {expression}")
+                continue
             self.assign_variable(path, variable)
             settings.assign_variable(path, variable)
-        for path in package_state.find_stale_variables(settings.join_statements(), local_packages):
+        stale = package_state.find_stale_variables(settings.join_statements(), local_packages)
+        for path in (path for path in stale if path not in unseeded):
             self.path = [name.strip("'") for name in path]
             raise CaptureError(
                 "it differs from its value after the import, and cannot be copied; "
@@ -496,6 +517,9 @@ class ScriptWriter:
             return repr(value)
         if kind in (str, bytes):
             return ascii(value)
+        # A container finds NaN only by its identity.
+        if value is np.nan or value is math.nan:
+            return "numpy.nan" if value is np.nan else "import_module('math').nan"
         if kind is float:
             return repr(value) if math.isfinite(value) else f"float('{value}')"
         if kind is complex:

@@ -205,6 +205,13 @@ def wrap_product(original: Any) -> Any:
     )
 
 
+def wrap_dispatched_product(original: Any) -> Any:
+    """`__array_function__` must receive the replacement, with which an array class compares it."""
+    decorate = sys.modules["numpy._core.overrides"].array_function_dispatch
+    function = functools.wraps(original)(wrap_product(original._implementation))
+    return decorate(lambda a, b, out=None: (a, b, out), verify=False)(function)
+
+
 def wrap_operator(name: str, _: Any) -> Any:
     return lambda scalar, /, *operands: getattr(np.int64(scalar), name)(*operands)
 
@@ -288,8 +295,8 @@ def install_promotions() -> None:
     )
     for name in ("__call__", "outer"):
         wrap_attribute(np.ufunc, name, wrap_call)
-    for owner in (np, np.ndarray):
-        wrap_attribute(owner, "dot", wrap_product)
+    wrap_attribute(np, "dot", wrap_dispatched_product)
+    wrap_attribute(np.ndarray, "dot", wrap_product)
     for name in ("__mul__", "__rmul__", "__pow__", "__rpow__", "__lshift__", "__rlshift__"):
         wrap_attribute(np.intp, name, functools.partial(wrap_operator, name))
     for name in ("__add__", "__radd__", "__sub__", "__rsub__"):

@@ -14,7 +14,7 @@ import re
 import types
 import typing
 import uuid
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from types import (
     GetSetDescriptorType,
     MemberDescriptorType,
@@ -51,6 +51,13 @@ BUILTIN_MEMBER_TYPES = (
     MethodDescriptorType,
     WrapperDescriptorType,
 )
+REDUCTION_NAMES = (
+    "__getnewargs__",
+    "__getnewargs_ex__",
+    "__getstate__",
+    "__reduce__",
+    "__reduce_ex__",
+)
 LRU_CACHE_TYPE = type(functools.cache(len))
 
 
@@ -66,7 +73,7 @@ def is_generated(member: Any) -> bool:
 
 
 def create_uncaptured_type(message: str) -> Any:
-    """Runs in the sandbox. Few programs read a field's type or metadata, so only a use fails."""
+    """Runs in the sandbox. It stands for a value that few programs use, so only a use fails."""
 
     def raise_error(*_: Any) -> Any:
         raise TypeError(message)
@@ -75,12 +82,12 @@ def create_uncaptured_type(message: str) -> Any:
     return type("UncapturedType", (), dict.fromkeys(names, raise_error))()
 
 
-def encode_uncaptured(writer: "ScriptWriter", attribute_name: str) -> str:
-    message = f"the {attribute_name} of this dataclass field cannot be captured; see use_packages"
+def encode_uncaptured(writer: "ScriptWriter", subject: str) -> str:
+    message = f"{subject} cannot be captured; see use_packages"
     return writer.encode_call(writer.encode_value(create_uncaptured_type), message)
 
 
-def encode_annotation(writer: "ScriptWriter", annotation: Any) -> str:
+def encode_annotation(writer: "ScriptWriter", annotation: Any, owner_name: str) -> str:
     origin = typing.get_origin(annotation)
     if type(annotation) is types.GenericAlias:
         if expression := writer.try_encode_value((origin, annotation.__args__)):
@@ -91,13 +98,24 @@ def encode_annotation(writer: "ScriptWriter", annotation: Any) -> str:
             return f"import_module('typing').Union[{expression}]"
     elif origin is None and (expression := writer.try_encode_value(annotation)):
         return expression
-    return encode_uncaptured(writer, "annotation")
+    return encode_uncaptured(writer, f"the annotation of this {owner_name}")
+
+
+def encode_annotations(writer: "ScriptWriter", cls: type) -> str | None:
+    try:
+        annotations = inspect.get_annotations(cls).items()
+    except NameError:
+        return encode_uncaptured(writer, "an annotation with an undefined name")
+    entries = [f"{name!r}: {encode_annotation(writer, x, 'attribute')}" for name, x in annotations]
+    return f"{{{', '.join(entries)}}}" if entries else None
 
 
 def encode_metadata(writer: "ScriptWriter", metadata: Mapping[Any, Any]) -> str:
     entries = []
     for key, value in metadata.items():
-        expression = writer.try_encode_value(value) or encode_uncaptured(writer, "metadata")
+        expression = writer.try_encode_value(value) or encode_uncaptured(
+            writer, "the metadata of this dataclass field"
+        )
         entries.append(f"{writer.encode_value(key)}: {expression}")
     return f"{{{', '.join(entries)}}}"
 
@@ -147,7 +165,7 @@ def declare_class(writer: "ScriptWriter", cls: Any) -> tuple[str, list[str]]:
     writer.statements += [f"{variable}.__post_init__ = None"] * ("__post_init__" in vars(cls))
     writer.statements.append(f"{decorator}({variable})")
     for name in (name for name, annotation in annotations.items() if annotation is object):
-        expression = encode_annotation(writer, fields[name].type)
+        expression = encode_annotation(writer, fields[name].type, "dataclass field")
         field_type = f"{variable}.__dataclass_fields__[{name!r}].type"
         writer.statements.append(
             f"{field_type} = {variable}.__annotations__[{name!r}] = {expression}"
@@ -164,7 +182,57 @@ def encode_class(writer: "ScriptWriter", cls: type) -> str:
             if isinstance(member, functools.cached_property):
                 writer.statements.append(f"vars({variable})[{name!r}].attrname = {name!r}")
             writer.path.pop()
+    for name in ("__match_args__", "__slots__"):
+        if type(vars(cls).get(name)) in (list, str, tuple):
+            writer.statements.append(f"{variable}.{name} = {writer.encode_value(vars(cls)[name])}")
+    if "__dataclass_fields__" not in vars(cls) and (annotations := encode_annotations(writer, cls)):
+        writer.statements.append(f"{variable}.__annotations__ = {annotations}")
+    for name, member in cls.__members__.items() if issubclass(cls, enum.Enum) else ():
+        attributes = {key: x for key, x in vars(member).items() if not re.fullmatch("_.*_", key)}
+        restore_attributes(writer, member, f"{variable}[{name!r}]", attributes)
     return variable
+
+
+def find_owner(kind: type, name: str, is_selected: Callable[[type], bool] = bool) -> Any:
+    """The first selected class that defines the member `name` of `kind`, or `None`."""
+    return next((base for base in kind.__mro__ if name in vars(base) and is_selected(base)), None)
+
+
+def has_own_member(writer: "ScriptWriter", kind: type, *names: str) -> bool:
+    """Whether the user has written one of the members `names` of `kind`."""
+    owners = ((name, find_owner(kind, name)) for name in names)
+    return any(
+        owner and not (writer.is_library_class(owner) or is_generated(vars(owner)[name]))
+        for name, owner in owners
+    )
+
+
+def encode_base_method(writer: "ScriptWriter", kind: type, name: str) -> str:
+    """The library's method, since an override may convert values that are already converted."""
+    return f"{writer.encode_value(find_owner(kind, name, writer.is_library_class))}.{name}"
+
+
+def restore_attributes(
+    writer: "ScriptWriter", value: Any, expression: str, attributes: Mapping[str, Any]
+) -> None:
+    """Bypasses the descriptors of the class of `value`, except those of its slots."""
+    for name, item in attributes.items():
+        is_slot = isinstance(inspect.getattr_static(type(value), name, None), MemberDescriptorType)
+        target = (
+            f"object.__setattr__({expression}, " if is_slot else f"vars({expression}).__setitem__("
+        )
+        writer.path.append(name)
+        writer.statements.append(f"{target}{name!r}, {writer.encode_value(item)})")
+        writer.path.pop()
+
+
+def read_attributes(writer: "ScriptWriter", value: Any) -> dict[str, Any]:
+    """Omits the slots of a library's class, whose layout the runtime may not have."""
+    state: Any = object.__getstate__(value)
+    attributes, slots = state if isinstance(state, tuple) else (state, {})
+    owners = {name: find_owner(type(value), name) for name in slots}
+    own_slots = {name: slots[name] for name in slots if not writer.is_library_class(owners[name])}
+    return {**(attributes or {}), **own_slots}
 
 
 def encode_instance(writer: "ScriptWriter", value: Any) -> str:
@@ -181,27 +249,48 @@ def encode_instance(writer: "ScriptWriter", value: Any) -> str:
         raise CaptureError(f"it is the global object {reduction}")
     parts: Any = list(reduction) + [None] * 3
     factory, arguments, state, items, entries = parts[:5]
+    is_customized = has_own_member(writer, kind, *REDUCTION_NAMES)
     is_plain = factory is copyreg.__newobj__  # type: ignore[attr-defined]
-    name = f"{class_expression}.__new__" if is_plain else writer.encode_value(factory)
-    expression = writer.encode_call(name, *arguments)
+    is_constructed = factory is kind and not is_customized
+    if find_owner(kind, "__reduce__") is np.ndarray and not is_customized:
+        expression = writer.encode_call("numpy.ndarray.view", np.asarray(value), kind)
+        state = None
+    elif is_constructed or (is_plain and not is_customized):
+        constructor = encode_base_method(writer, kind, "__new__")
+        if is_plain and issubclass(kind, tuple) and hasattr(kind, "_fields"):
+            arguments = kind, tuple(value)
+        expression = writer.encode_call(constructor, *[kind] * is_constructed, *arguments)
+    else:
+        name = f"{class_expression}.__new__" if is_plain else writer.encode_value(factory)
+        expression = writer.encode_call(name, *arguments)
     # The class may have named the instance, which then has a variable already.
     if variable := writer.find_variable(value):
         return variable
     variable = writer.declare_variable(id(value), value, expression)
+
+    def call_method(name: str, *arguments: Any) -> None:
+        is_own = is_customized or not find_owner(kind, name, writer.is_library_class)
+        method = f"{class_expression}.{name}" if is_own else encode_base_method(writer, kind, name)
+        writer.statements.append(writer.encode_call(method, value, *arguments))
+
+    if is_constructed and find_owner(kind, "__init__", writer.is_library_class) is not object:
+        call_method("__init__", *arguments)
     for item in items or ():
-        writer.statements.append(writer.encode_call(f"{variable}.append", item))
+        call_method("append", item)
     for entry in entries or ():
-        writer.statements.append(writer.encode_call(f"{variable}.__setitem__", *entry))
-    if hasattr(kind, "__setstate__") and not is_generated(kind.__setstate__):
+        call_method("__setitem__", *entry)
+    set_state = getattr(kind, "__setstate__", None)
+    # One in C may have a state besides the attributes.
+    has_native_state = isinstance(set_state, MethodDescriptorType) and type(state) is tuple
+    if set_state and (has_native_state or not is_generated(set_state)):
         if state is not None:
             writer.statements.append(writer.encode_call(f"{variable}.__setstate__", state))
         return variable
-    plain_state: Any = object.__getstate__(value) if hasattr(kind, "__setstate__") else state
-    for attributes in plain_state if isinstance(plain_state, tuple) else [plain_state]:
-        for name, item in (attributes or {}).items():
-            writer.path.append(name)
-            writer.statements.append(writer.encode_call("object.__setattr__", value, name, item))
-            writer.path.pop()
+    # The `__reduce__` of some built-in classes omits the attributes.
+    if set_state or (state is None and not is_customized):
+        state = read_attributes(writer, value)
+    for attributes in state if isinstance(state, tuple) else [state]:
+        restore_attributes(writer, value, variable, attributes or {})
     return variable
 
 

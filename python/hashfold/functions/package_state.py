@@ -43,6 +43,7 @@ IMPLICIT_NAMES = re.compile(
     f"|{objects.IMPLICIT_MEMBERS.pattern}"
 )
 STATELESS_TYPES = (type(threading.Lock()), type(threading.RLock()), *objects.BUILTIN_MEMBER_TYPES)
+GENERATOR_TYPES = (np.random.Generator, np.random.RandomState, random.Random)
 # Like other settings of libraries, their state is not captured, even if a package refers to them.
 LIBRARY_SINGLETONS = {
     id(os.environ): "os.environ",
@@ -263,17 +264,30 @@ def load_restored_digests(
     return digests
 
 
+def list_modules(local_packages: list[packages.Package]) -> tuple[str, ...]:
+    names = {package.name for package in local_packages}
+    return tuple(sorted(name for name in sys.modules if name.partition(".")[0] in names))
+
+
+def import_packages(
+    script: str, local_packages: list[packages.Package], attempt_index: int = 0
+) -> dict[VariablePath, bytes]:
+    """The digests after an import and `script`. Each `attempt_index` has its own process."""
+    module_names = list_modules(local_packages)
+    paths = tuple(getattr(sys.modules[name], "__file__", None) for name in module_names)
+    return load_restored_digests(
+        script, module_names, (tuple(local_packages), paths, attempt_index)
+    )
+
+
 def find_stale_variables(
     script: str, local_packages: list[packages.Package]
 ) -> dict[VariablePath, Variable | None]:
     """The outermost variables that `script` does not restore. `None` is a deleted one."""
-    names = {package.name for package in local_packages}
-    module_names = tuple(sorted(name for name in sys.modules if name.partition(".")[0] in names))
-    if not module_names:
+    if not (module_names := list_modules(local_packages)):
         return {}
-    variables = StateReader(names).read_variables(module_names)
-    paths = tuple(getattr(sys.modules[name], "__file__", None) for name in module_names)
-    digests = load_restored_digests(script, module_names, (tuple(local_packages), paths))
+    variables = StateReader(item.name for item in local_packages).read_variables(module_names)
+    digests = import_packages(script, local_packages)
     stale: dict[VariablePath, Variable | None] = {}
     for path in variables | digests:
         variable = variables.get(path)
@@ -281,3 +295,14 @@ def find_stale_variables(
         if is_stale and not any(path[:length] in stale for length in range(len(path))):
             stale[path] = variable
     return stale
+
+
+def select_unseeded_generators(
+    stale: dict[VariablePath, Variable | None], local_packages: list[packages.Package]
+) -> set[VariablePath]:
+    """The random generators among `stale` to which each import gives another state."""
+    paths = {key for key, item in stale.items() if item and isinstance(item.value, GENERATOR_TYPES)}
+    if not paths:
+        return paths
+    first, second = (import_packages("", local_packages, index) for index in range(2))
+    return {path for path in paths if first.get(path) != second.get(path)}

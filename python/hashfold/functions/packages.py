@@ -7,7 +7,7 @@ import io
 import os
 import sys
 import zipfile
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import Any, NamedTuple
 from weakref import WeakKeyDictionary
@@ -134,9 +134,20 @@ def load_distribution(name: str) -> Package | None:
     return Package(name, create_archive(name, files), tuple(dependencies))
 
 
+def list_package_files(path: Path, parents: tuple[Path, ...] = ()) -> Iterator[Path]:
+    """Follows symbolic links. `parents` are the resolved directories on the way to `path`."""
+    if path.is_file():
+        yield path
+    elif path.is_dir():
+        if (resolved := path.resolve()) in parents:
+            raise InvalidInputError(f"{path} is a symbolic link to a directory that contains it")
+        for child in path.iterdir():
+            if not is_skipped(child.relative_to(path)):
+                yield from list_package_files(child, (*parents, resolved))
+
+
 def load_path(root: Path) -> Package:
-    paths = [path for path in root.rglob("*") if path.is_file()] if root.is_dir() else [root]
-    paths = [path for path in paths if not is_skipped(path.relative_to(root))]
+    paths = [*list_package_files(root)]
     if compiled := [path for path in paths if path.suffix in COMPILED_SUFFIXES]:
         raise UnsupportedOperationError(f"the package {root} has the compiled file {compiled[0]}")
     imported_names: set[str] = set()

@@ -4,6 +4,7 @@ import ast
 import functools
 import inspect
 import re
+import sys
 import warnings
 from collections.abc import Callable, Sequence
 from typing import Any
@@ -67,9 +68,33 @@ def select_types(loops: list[list[np.dtype[Any]]], arguments: Sequence[Any]) -> 
     raise TypeError(f"no signature of {loops} fits {list(map(np.result_type, arguments))}")
 
 
+def wrap_narrow_operator(name: str, original: Function) -> Function:
+    def apply_operator(scalar: Any, other: Any) -> Any:
+        if active_functions and isinstance(other, (int, np.bool, np.integer)):
+            return getattr(np.int64(scalar), name)(other)
+        return original(scalar, other)
+
+    return apply_operator
+
+
+@functools.cache
+def widen_silent_operators() -> None:
+    """NumPy reports no overflow of these, so they get Numba's 64 bits in its functions."""
+    # Only the sandbox may change NumPy's types.
+    if sys.platform != "wasi":
+        return
+    wrap_attribute = sys.modules["hashfold.functions.wrapping"].wrap_attribute
+    operators = [(np.bool, "__add__"), (np.bool, "__radd__")]
+    owners = (np.bool, np.int8, np.int16, np.intc, np.uint8, np.uint16, np.uintc)
+    operators += [(owner, name) for owner in owners for name in ("__lshift__", "__rlshift__")]
+    for owner, name in operators:
+        wrap_attribute(owner, name, functools.partial(wrap_narrow_operator, name))
+
+
 def detect_overflow(function: Any) -> Any:
     """Numba widens narrow scalars to 64 bits, where NumPy's arithmetic would wrap around."""
     message = "overflow encountered in scalar"
+    widen_silent_operators()
 
     @functools.wraps(function)
     def call_function(*arguments, **options):  # type: ignore[no-untyped-def]
@@ -78,6 +103,8 @@ def detect_overflow(function: Any) -> Any:
             return function(*arguments, **options)
         with warnings.catch_warnings(), np.errstate(over="warn"):
             warnings.filterwarnings("error", message, RuntimeWarning)
+            # Python inverts a `bool` as an integer, and Numba as a truth value.
+            warnings.filterwarnings("error", "Bitwise inversion '~' on bool", DeprecationWarning)
             active_functions.append(function)
             try:
                 return function(*arguments, **options)
