@@ -19,7 +19,7 @@ If the parts' encodings differ, or the result has missing values, `widen_encodin
 changes a value, it removes the dtype, the packing and the fill values. Times keep their units and calendar, and get 64 bits.
 
 An encoding that fits is kept, so outputs that were right do not change. After a user's own `xarray.concat`, a value that would wrap is
-[refused](appended-missing-integer-becomes-zero.md), but the first part's encoding may still round.
+[refused](appended-missing-integer-becomes-zero.md), and [one that would round](own-concatenation-rounds-labels.md) gets another encoding.
 
 ## Test
 

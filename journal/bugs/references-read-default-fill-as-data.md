@@ -1,25 +1,14 @@
-# Through kerchunk references, NetCDF's default fill value was read as data
+# Through references, NetCDF-3's fill value was data
 
-## Found by
+**Found by** the independent test of the clients.
 
-The independent test of the clients' new formats and operations.
+**Symptom.** A variable with `missing_value` and an unwritten element had a mean of 3.3e36.
 
-## Symptom
+**Cause.** kerchunk makes `missing_value` the array's only fill value.
 
-A half-written variable had the mean 4.98e36, and an unwritten chunk of integers was 0.
+**Fix.** The reader takes `_FillValue`, or its absence, from the original file. Included values name no file, so for those only the default of floats
+is added.
 
-## Cause
+**Cost.** One header is read for each original file that starts an array.
 
-References were decoded as any Zarr store.
-
-## Fix
-
-If the first original file is NetCDF, its default fill values and absent chunks are missing.
-
-## Cost
-
-Opening references reads 4 bytes of that file.
-
-## Test
-
-`test_unwritten_values_are_missing_through_references` in `python/tests/test_archives.py`.
+**Test.** `test_references_to_netcdf_3_keep_all_missing_values`.

@@ -362,3 +362,72 @@ def test_stored_geotiff_keeps_the_metadata_of_its_sidecars(tmp_path: Path) -> No
     directory_url = f"hashfold://{hashfold.store_dataset(tmp_path)}/{tmp_path.name}/*.tif"
     for source in (directory_url, hashfold.store_dataset(path)):
         assert_same_dataset(hashfold.open_dataset(source), expected)
+
+
+def write_image(path: Path, values: Any, **tags: str) -> None:
+    import rasterio
+
+    profile = dict(zip(("count", "height", "width"), np.shape(values), strict=True))
+    with rasterio.open(path, "w", driver="GTiff", dtype="int16", **profile) as image:
+        image.write(np.array(values, "int16"))
+        image.update_tags(1, **tags)
+
+
+def test_each_band_of_a_geotiff_has_its_own_nodata(tmp_path: Path) -> None:
+    write_image(path := tmp_path / "scene.tif", [[[0, 1, -9999]]] * 3)
+    band = '<PAMRasterBand band="{}"><NoDataValue>{}</NoDataValue></PAMRasterBand>'
+    sidecar = f"<PAMDataset>{band.format(1, 0)}{band.format(2, -9999)}</PAMDataset>"
+    (tmp_path / "scene.tif.aux.xml").write_text(sidecar)
+    assert_same_dataset(hashfold.open_dataset(path), xr.open_dataset(path, engine="rasterio"))
+    assert hashfold.open_dataset(path, mask_and_scale={"band_data": False}).band_data.dtype == "i2"
+
+
+def test_valid_range_of_a_geotiff_masks_no_derived_result(tmp_path: Path) -> None:
+    write_image(tmp_path / "scene.tif", [[[15000, 14000]]], valid_range="7500, 30000")
+    (hashfold.open_dataset(tmp_path / "scene.tif").band_data - 14000).to_netcdf(tmp_path / "a.nc")
+    assert hashfold.open_dataset(tmp_path / "a.nc").band_data.values.tolist() == [[[1000, 0]]]
+
+
+# kerchunk includes a short variable in the references.
+@pytest.mark.parametrize(("fill_value", "length"), [(None, 3), (None, 1000), (-1, 1000)])
+def test_references_to_netcdf_3_keep_all_missing_values(
+    tmp_path: Path, fill_value: Any, length: int
+) -> None:
+    import kerchunk.netCDF3
+    import netCDF4
+
+    with netCDF4.Dataset(tmp_path / "tas.nc", "w", format="NETCDF3_64BIT_OFFSET") as file:
+        file.createDimension("year", length)
+        variable = file.createVariable("tas", "f4", ("year",), fill_value=fill_value)
+        variable.missing_value = np.float32(1e20)
+        variable[:2] = [280, 1e20]
+    references = kerchunk.netCDF3.NetCDF3ToZarr(str(tmp_path / "tas.nc")).translate()
+    (tmp_path / "tas.json").write_text(json.dumps(references))
+    actual = hashfold.open_dataset(tmp_path / "tas.json").tas.values
+    np.testing.assert_array_equal(actual, [280] + [np.nan] * (length - 1))
+
+
+def test_time_beyond_the_range_of_another_files_resolution_is_refused(tmp_path: Path) -> None:
+    def open_dates(*dates: Any) -> Any:
+        for index, date in enumerate(dates):
+            pd.DataFrame({"end": np.array([date]), "tas": 1.0}).to_parquet(tmp_path / f"{index}")
+        return hashfold.open_dataset(tmp_path / "*", concat_dim="index").end.values
+
+    first = np.datetime64("2020-01-01", "ns")
+    assert (open_dates(first, first.astype("M8[us]")) == first).all()
+    with pytest.raises(hashfold.InvalidInputError, match="9999-12-31"):
+        open_dates(first, np.datetime64("9999-12-31", "us"))
+
+
+@pytest.mark.xfail(raises=hashfold.StepFailedError, strict=True, reason="the decoder refuses it")
+def test_grib_field_of_integers_is_decoded(tmp_path: Path) -> None:
+    import eccodes
+
+    message = eccodes.codes_grib_new_from_samples("regular_ll_sfc_grib2")
+    eccodes.codes_set_values(message, values := np.arange(496.0))
+    eccodes.codes_set(message, "typeOfOriginalFieldValues", 1)
+    (tmp_path / "field.grib2").write_bytes(eccodes.codes_get_message(message))
+    eccodes.codes_release(message)
+    np.testing.assert_array_equal(
+        hashfold.open_dataset(tmp_path / "field.grib2").t.values.flat, values
+    )

@@ -301,3 +301,18 @@ def test_variable_of_one_member_is_missing_for_the_others(
     combined = open_parts(tmp_path, *parts, concat_dim="member").compute()
     np.testing.assert_array_equal(combined.bias, np.roll([0.5, np.nan], owner))
     np.testing.assert_array_equal(combined.height, np.roll([2, np.nan], owner))
+
+
+@pytest.mark.parametrize("file_count", [2, 300])
+def test_files_in_different_projections_are_refused(tmp_path: Path, file_count: int) -> None:
+    def create_rotated_part(day: int, latitude: float) -> xr.Dataset:
+        pole = {"grid_mapping_name": "rotated_latitude_longitude"}
+        part = create_part([day], pole=((), 0, pole | {"grid_north_pole_latitude": latitude}))
+        part.tas.attrs["grid_mapping"] = "pole"
+        return part
+
+    parts = [create_rotated_part(day, 39.25) for day in range(file_count)]
+    assert open_parts(tmp_path, *parts).sizes["time"] == file_count
+    create_rotated_part(file_count - 1, 6.55).to_netcdf(tmp_path / f"{file_count - 1}.nc")
+    with pytest.raises(hashfold.InvalidInputError, match=r"grid mapping .* other parameters"):
+        hashfold.open_dataset(tmp_path / "*.nc")

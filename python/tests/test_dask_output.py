@@ -552,7 +552,9 @@ def test_deferred_append_is_refused_after_a_concurrent_new_variable(
     first.to_zarr(path := tmp_path / "output", encoding=CHUNK_ENCODING, **options)
     mixed = run_during_write(
         create_mixed_dataset(lazy, slice(4, 6)),
-        lambda: first.tas.rename("other").to_zarr(path, mode="a", **options),
+        lambda: (
+            first.tas.rename("other").drop_vars(["time", "x"]).to_zarr(path, mode="a", **options)
+        ),
     )
     with pytest.raises(hashfold.ConcurrentWriteError):
         mixed.to_zarr(path, append_dim="time", compute=False, **options).compute()
@@ -687,3 +689,17 @@ def test_template_of_a_crashed_program_opens_once_it_is_filled(tmp_path: Path) -
     run_crashing_program(path, "data.to_zarr(path, mode='w', compute=False)", "kill_program()")
     (EARLIER[["pr"]] + 1).to_zarr(path, region={"x": slice(4)})
     xr.testing.assert_equal(hashfold.open_dataset(path).compute(), EARLIER + 1)
+
+
+@pytest.mark.parametrize(("ending", "expected"), [("pass", 2), ("sys.exit()", 2), ("1 // 0", 1)])
+def test_forked_worker_keeps_its_template_unless_it_fails(
+    tmp_path: Path, ending: str, expected: int
+) -> None:
+    run_crashing_program(
+        path := write_earlier_output(tmp_path, "to_zarr"),
+        "import multiprocessing; writes = []",
+        "def write_template():",
+        f"    writes.append(data.to_zarr(path, mode='w', compute=False)); {ending}",
+        "multiprocessing.get_context('fork').Process(target=write_template).start()",
+    )
+    assert (hashfold.open_dataset(path).tas == expected).all()

@@ -159,3 +159,29 @@ def test_default_fill_value_of_zarr_is_a_time(tmp_path: Path, dtype: str, calend
     dataset.to_netcdf(tmp_path / "copy.nc")
     for item in (dataset, hashfold.open_dataset(tmp_path / "copy.nc")):
         assert item.time.dt.day.values.tolist() == [1, 2]
+
+
+def test_own_concatenation_keeps_labels_that_the_first_encoding_would_round(tmp_path: Path) -> None:
+    packing = {"dtype": "i2", "scale_factor": 0.5, "_FillValue": -1}
+    for name, depths, encoding in [("a", [0, 0.5], packing), ("b", [0.6, 0.7], {})]:
+        dataset = xr.Dataset({"tas": ("depth", [1.0, 2.0])}, {"depth": depths})
+        dataset.to_netcdf(tmp_path / name, encoding={"depth": encoding})
+    parts = [hashfold.open_dataset(tmp_path / name).tas for name in "ab"]
+    xr.concat(parts, "depth").to_netcdf(tmp_path / "output")
+    assert xr.load_dataset(tmp_path / "output").depth.values.tolist() == [0, 0.5, 0.6, 0.7]
+
+
+@pytest.mark.parametrize("method", ["to_netcdf", "to_zarr"])
+def test_projection_that_is_only_a_coordinate_is_compared(tmp_path: Path, method: str) -> None:
+    def write_tile(name: str, meridian: float) -> None:
+        mapping = {
+            "grid_mapping_name": "transverse_mercator",
+            "longitude_of_central_meridian": meridian,
+        }
+        tile = write_and_open(tmp_path / f"{name}.nc", np.ones(2)).rename(name)
+        getattr(tile.assign_coords(crs=((), 0, mapping)), method)(tmp_path / "output", mode="a")
+
+    write_tile("west", 9)
+    write_tile("center", 9)
+    with pytest.raises(hashfold.InvalidInputError, match="grid mapping 'crs'"):
+        write_tile("east", 15)

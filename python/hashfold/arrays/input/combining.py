@@ -19,6 +19,7 @@ from numpy.typing import NDArray
 
 from hashfold.arrays.input.comparison import Comparer
 from hashfold.arrays.input.conventions import MARKER_ATTRIBUTES, RANGE_ATTRIBUTES
+from hashfold.arrays.output.references import find_reference
 from hashfold.arrays.times import MICROSECOND, subtract_times
 from hashfold.errors import InvalidInputError, UnsupportedOperationError
 
@@ -35,6 +36,8 @@ INTERPRETING_ATTRIBUTES = {
 CALENDAR_ALIASES = {"365_day": "noleap", "366_day": "all_leap", "gregorian": "standard"}
 FIRST_GREGORIAN_YEAR = 1583
 MEMBER_DIM_PATTERN = re.compile("^(ens|number|run|sample$|variant)|member|reali[sz]ation")
+# Of labels that may have passed through `float32`.
+LABEL_TOLERANCE = 1e-6
 # For a time coordinate of one label, which has no step to compare with.
 MAX_TIME_ROUNDING = pd.Timedelta(100, "us")
 # Of the coordinates whose first labels are next to a given one's, on each side.
@@ -124,6 +127,52 @@ def check_attributes(parts: Sequence[Part]) -> None:
                         f"variable {name!r} has {key} {first} in {first_path}, but {value} in "
                         f"{path}; convert it, or correct the attribute, in preprocess"
                     )
+
+
+def has_same_projection(stored: Mapping[Any, Any], new: Mapping[Any, Any]) -> bool:
+    """Compares the attributes of grid mappings. Free text varies with the program that wrote it."""
+    pairs = {key: (np.ravel(stored[key]), np.ravel(new[key])) for key in stored.keys() & new.keys()}
+    return np.array_equal(*pairs.get("grid_mapping_name", ("", ""))) and all(
+        first.shape == second.shape and np.allclose(first, second, LABEL_TOLERANCE, equal_nan=True)
+        for first, second in pairs.values()
+        if first.dtype.kind in "iuf" and second.dtype.kind in "iuf"
+    )
+
+
+def check_projections(parts: Sequence[Part]) -> None:
+    """A grid mapping's attributes say what the coordinates mean, and its value says nothing."""
+    first_mappings: dict[Hashable, tuple[str, Mapping[Any, Any]]] = {}
+    for path, dataset in parts:
+        for name, variable in dataset.variables.items():
+            mapping = dataset.variables.get(find_reference(variable, "grid_mapping"), variable)
+            if "grid_mapping_name" not in mapping.attrs:
+                continue
+            first_path, first = first_mappings.setdefault(name, (path, mapping.attrs))
+            if not has_same_projection(first, mapping.attrs):
+                raise InvalidInputError(
+                    f"the grid mapping of variable {name!r} has other parameters in {path} than in "
+                    f"{first_path}; open the files separately, or correct it in preprocess"
+                )
+
+
+def check_time_resolutions(parts: Sequence[Part]) -> None:
+    """NumPy converts times to the finest resolution, and wraps those that exceed its range."""
+    copies: dict[tuple[Hashable, str], list[tuple[str, xr.Variable]]] = {}
+    for path, dataset in parts:
+        for name, variable in dataset.variables.items():
+            if isinstance(variable.dtype, np.dtype) and variable.dtype.kind in "mM":
+                copies.setdefault((name, variable.dtype.kind), []).append((path, variable))
+    for (name, _), variables in copies.items():
+        dtype = np.result_type(*{variable.dtype for _, variable in variables})
+        for path, values in ((path, x.to_numpy()) for path, x in variables if x.dtype != dtype):
+            if (
+                is_changed := (values.astype(dtype).astype(values.dtype) != values)
+                & ~np.isnat(values)
+            ).any():
+                raise InvalidInputError(
+                    f"variable {name!r} has the value {values[is_changed][0]} in {path}, which the "
+                    f"other files' {dtype} cannot hold; convert it to {values.dtype} in preprocess"
+                )
 
 
 def get_index(part: Part, dim: Hashable) -> Any:
@@ -373,6 +422,8 @@ class Combiner:
 
     def combine_parts(self, parts: Sequence[Part], concat_dim: Any, is_nested: bool) -> xr.Dataset:
         check_attributes(parts)
+        check_projections(parts)
+        check_time_resolutions(parts)
         if self.join == "override":
             parts = list(unify_rounded_coordinates(parts))
         if concat_dim is not None:

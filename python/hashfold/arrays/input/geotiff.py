@@ -2,13 +2,14 @@
 
 import functools
 import math
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import Any
 
 import numpy as np
 import xarray as xr
 
 from hashfold.arrays.expressions.storage import Chunk, Codec, Encoding, StoredArray, StoredFile
+from hashfold.arrays.input.conventions import RANGE_ATTRIBUTES
 from hashfold.arrays.input.decoding import read_stored_array
 from hashfold.arrays.input.foreign import import_reader, open_local_copy, read_variable
 from hashfold.arrays.input.sidecars import TIFF_SIGNATURES as TIFF_SIGNATURES
@@ -56,7 +57,7 @@ def read_image(file: StoredFile, shape: tuple[int, ...]) -> Any:
     return values.reshape(shape[0], shape[3], *shape[1:3]).transpose(0, 2, 3, 1)
 
 
-def index_image(file: StoredFile, path: str, fill_value: float) -> StoredArray:
+def index_image(file: StoredFile, path: str, nodata_values: Sequence[Any]) -> StoredArray:
     with import_reader("tifffile", file, "geotiff").TiffFile(path) as tiff:
         page = tiff.pages.first
         dtype = np.dtype(page.dtype).newbyteorder(tiff.byteorder)
@@ -73,9 +74,29 @@ def index_image(file: StoredFile, path: str, fill_value: float) -> StoredArray:
             is_short = not page.is_tiled and (coordinates[1] + 1) * tile_shape[0] > height
             if size > 0:
                 chunks[coordinates] = Chunk(file, offset, size, int(not is_short))
-    encoding = Encoding(dtype, tuple(codecs), fill_value)
+    if len(chunks) < math.prod(counts) and len(set(map(str, nodata_values))) > 1:
+        raise UnsupportedFormatError(
+            f"{file.path} omits tiles, and its bands differ in nodata: {nodata_values}"
+        )
+    encoding = Encoding(dtype, tuple(codecs), nodata_values[0] or 0)
     read_values = functools.partial(read_image, file, shape)
     return StoredArray(shape, chunk_shape, encoding, chunks.get, VARIABLE_NAME, read_values, file)
+
+
+def mask_nodata(decoded: Any, values: Any, image: Any) -> Any:
+    """A sidecar may give each band its own `nodata`."""
+    pairs = zip(image.nodatavals, image.mask_flag_enums, strict=True)
+    markers = np.array([x if "nodata" in {f.name for f in flags} else np.nan for x, flags in pairs])
+    for number in np.unique(markers[~np.isnan(markers)]).tolist():
+        is_missing = values == (marker := values.dtype.type(number))
+        if values.dtype.kind == "f":
+            # GDAL's tolerance.
+            epsilon = np.finfo(np.float32).eps
+            is_missing |= abs(values - marker) < epsilon * abs(values + marker) * 2
+        if not (has_marker := markers == number).all():
+            is_missing &= has_marker[:, None, None]
+        decoded = np.where(is_missing, np.nan, decoded)
+    return decoded
 
 
 def decode_image(values: Any, image: Any, dtype: np.dtype[Any]) -> Any:
@@ -92,13 +113,8 @@ def decode_image(values: Any, image: Any, dtype: np.dtype[Any]) -> Any:
         decoded = np.where(is_color & (values[-1] == 0), np.nan, decoded)
     elif "per_dataset" in flags:
         raise UnsupportedFormatError(f"{image.name} has a mask; pass mask_and_scale=False")
-    elif "nodata" in flags and not np.isnan(image.nodata):
-        is_missing = values == values.dtype.type(image.nodata)
-        if values.dtype.kind == "f":
-            # GDAL's tolerance.
-            marker, epsilon = values.dtype.type(image.nodata), np.finfo(np.float32).eps
-            is_missing |= abs(values - marker) < epsilon * abs(values + marker) * 2
-        decoded = np.where(is_missing, np.nan, decoded)
+    elif "nodata" in flags:
+        decoded = mask_nodata(decoded, values, image)
     scales, offsets = (
         np.array(item, dtype)[:, None, None] for item in (image.scales, image.offsets)
     )
@@ -107,7 +123,8 @@ def decode_image(values: Any, image: Any, dtype: np.dtype[Any]) -> Any:
 
 def open_geotiff(file: StoredFile, options: Mapping[str, Any]) -> xr.Dataset:
     import_reader("rioxarray", file, "geotiff")
-    is_decoded = bool(options.get("mask_and_scale", True))
+    masks = options.get("mask_and_scale", True)
+    is_decoded = bool(masks.get(VARIABLE_NAME, True) if isinstance(masks, Mapping) else masks)
     with (
         open_local_copy(file, find_sidecars(file) if file.file_system else None) as path,
         import_reader("rasterio", file, "geotiff").open(path) as image,
@@ -116,13 +133,16 @@ def open_geotiff(file: StoredFile, options: Mapping[str, Any]) -> xr.Dataset:
         variable = dataset.variables.get(VARIABLE_NAME)
         if variable is None or variable.dims != ("band", "y", "x"):
             raise UnsupportedFormatError(f"{file.path} has NetCDF's dimensions in its tags")
-        stored = index_image(file, path, image.nodata or 0)
+        stored = index_image(file, path, image.nodatavals)
         values = read_stored_array(stored).transpose(0, 3, 1, 2).reshape(variable.shape)
         # GDAL reads `float16` as `float32`.
         values = values.astype(image.dtypes[0])
         values = decode_image(values, image, variable.dtype) if is_decoded else values
         # The other entries describe the packing, which a derived result does not have.
         encoding = {key: item for key, item in variable.encoding.items() if key == "grid_mapping"}
-        variables = {VARIABLE_NAME: xr.Variable(variable.dims, values, variable.attrs, encoding)}
+        # On a result that is written to a file, a range would mask valid values.
+        omitted_keys = RANGE_ATTRIBUTES if is_decoded else ()
+        attributes = {key: item for key, item in variable.attrs.items() if key not in omitted_keys}
+        variables = {VARIABLE_NAME: xr.Variable(variable.dims, values, attributes, encoding)}
         result = xr.Dataset(variables, dataset.coords.to_dataset().load().coords, dataset.attrs)
         return result.drop_vars(options.get("drop_variables", ()), errors="ignore")

@@ -6,13 +6,15 @@ from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
+import numpy as np
+import xarray as xr
 from fsspec.implementations import reference
 
 from hashfold import _native
 from hashfold.arrays.expressions.storage import Chunk, StoredFile
 from hashfold.arrays.input.file_systems import NodeFileSystem, TreeFileSystem
 from hashfold.arrays.input.listing import LOCAL_FILE_SYSTEM, Matcher, convert_read_errors
-from hashfold.arrays.input.netcdf import HDF5_SIGNATURE
+from hashfold.arrays.input.netcdf import CLASSIC_SIGNATURES, HDF5_SIGNATURE, open_netcdf
 from hashfold.arrays.input.versions import read_version
 from hashfold.errors import InvalidInputError
 
@@ -39,6 +41,14 @@ def create_storage_error(file: StoredFile) -> InvalidInputError:
     )
 
 
+def read_classic_attributes(file: StoredFile) -> dict[Any, Any]:
+    """By variable. Empty unless `file` is a NetCDF-3 file."""
+    if read_version(file, 0, 4) not in CLASSIC_SIGNATURES:
+        return {}
+    with open_netcdf(file, "") as container:
+        return {name: item.attrs for name, item in container.dataset.variables.items()}
+
+
 class ReferenceFileSystem(NodeFileSystem):
     """All files have the same `version`, which is the hash of the references."""
 
@@ -63,6 +73,7 @@ class ReferenceFileSystem(NodeFileSystem):
                 self._directories.setdefault(path, {})[parts[2]] = None
         self._matcher = Matcher([], storage_options)
         self._targets: dict[str, StoredFile] = {}
+        self._classic_attributes: dict[str, dict[Any, Any]] = {}
 
     def _find_target(self, url: str) -> StoredFile:
         if url not in self._targets:
@@ -80,6 +91,23 @@ class ReferenceFileSystem(NodeFileSystem):
             return True
         header = read_version(self._find_target(url), 0, len(HDF5_SIGNATURE))
         return header.startswith((b"CDF", HDF5_SIGNATURE))
+
+    def restore_markers(self, path: str, variable: xr.Variable) -> None:
+        """Of the array at `path`. kerchunk makes NetCDF-3's `missing_value` the only fill value."""
+        if "_FillValue" not in variable.attrs or "missing_value" in variable.attrs:
+            return
+        entries = (self._references.get(f"{path}/{key}") for key in self._directories.get(path, ()))
+        urls = (item[0] for item in entries if isinstance(item, list | tuple))
+        original: Mapping[Any, Any] = {}
+        if (url := next(urls, None)) is not None:
+            if url not in self._classic_attributes:
+                self._classic_attributes[url] = read_classic_attributes(self._find_target(url))
+            original = self._classic_attributes[url].get(path.rpartition("/")[2], {})
+        # Included values name no file, but the default fill value of floats is never data.
+        is_float_marker = variable.dtype.kind == "f" and np.isfinite(variable.attrs["_FillValue"])
+        if "missing_value" in original or (url is None and is_float_marker):
+            variable.attrs["missing_value"] = variable.attrs.pop("_FillValue")
+            variable.attrs |= {key: original[key] for key in ("_FillValue",) if key in original}
 
     def locate_chunk(self, file: StoredFile) -> Chunk:
         """In the original file, unless the references include the contents."""

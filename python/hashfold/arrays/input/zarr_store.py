@@ -382,5 +382,9 @@ def open_zarr(
     options |= {"consolidated": False, "decode_cf": False, "create_default_indexes": False}
     with xr.open_dataset(store, engine="zarr", **options) as dataset:
         is_netcdf = isinstance(file_system, ReferenceFileSystem) and file_system.has_netcdf_target()
+        if isinstance(file_system, ReferenceFileSystem) and is_netcdf:
+            for name, variable in dataset.variables.items():
+                if variable.dims != (name,):
+                    file_system.restore_markers(f"{path}/{name}", variable)
         yield ZarrContainer(store, group, dataset, is_netcdf)
     store.check_metadata()

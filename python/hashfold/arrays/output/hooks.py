@@ -6,6 +6,7 @@ call writes a lazy array or a computed one, or overwrites an array that names a 
 
 import contextlib
 import functools
+import importlib
 import inspect
 import os
 from collections.abc import Iterator, Mapping, Sequence
@@ -32,6 +33,7 @@ from hashfold.arrays.output.computing import (
 )
 from hashfold.arrays.output.deferred_writes import wait_for_submitted_writes
 from hashfold.arrays.output.enclosing_store import split_store_path
+from hashfold.arrays.output.encodings import widen_encodings
 from hashfold.arrays.output.local_zarr import write_staged_store, write_unstaged_store
 from hashfold.arrays.output.retained_outputs import remove_obsolete_backups
 from hashfold.arrays.output.staged_files import defer_file, finish_deferred_write, stage_files
@@ -109,6 +111,13 @@ def stage_netcdf_files(targets: Sequence[Any], mode: str) -> Iterator[list[Any]]
     with stage_files(list(paths.values()), keeps_contents=mode != "w") as staged_paths:
         replacements = dict(zip(paths, staged_paths, strict=True))
         yield [replacements.get(index, target) for index, target in enumerate(targets)]
+
+
+@install_hook("_dataset_concat", importlib.import_module("xarray.structure.concat"))
+def concatenate_datasets(original: Original, datasets: Any, *args: Any, **options: Any) -> Any:
+    """A later write would round each coordinate to the encoding of its first part."""
+    combined = original(datasets := list(datasets), *args, **options)
+    return widen_encodings(combined, datasets) if has_results(combined) else combined
 
 
 @install_hook("to_netcdf", *WRITABLE_TYPES)

@@ -11,7 +11,13 @@ import numpy as np
 import xarray as xr
 from numpy.typing import NDArray
 
-from hashfold.arrays.input.combining import MAX_TIME_ROUNDING, find_calendar, normalize_attribute
+from hashfold.arrays.input.combining import (
+    LABEL_TOLERANCE,
+    MAX_TIME_ROUNDING,
+    find_calendar,
+    has_same_projection,
+    normalize_attribute,
+)
 from hashfold.arrays.input.conventions import PACKING_ATTRIBUTES
 from hashfold.arrays.output.appending import list_coordinate_names
 from hashfold.arrays.output.encodings import apply_encoding, create_time_coder, get_calendar
@@ -21,12 +27,11 @@ from hashfold.arrays.output.references import (
     REFERENCE_ATTRIBUTES,
     find_reference,
     find_renamed_coordinate,
+    list_coordinates,
 )
 from hashfold.arrays.times import MICROSECOND, subtract_times
 from hashfold.errors import InvalidInputError
 
-# Of labels that may have passed through `float32`.
-LABEL_TOLERANCE = 1e-6
 # Absolute. Large labels, such as IDs and the date 20200131.5, differ in their last digits.
 MAX_DOUBLE_LABEL_ERROR = 0.01
 
@@ -52,16 +57,6 @@ def is_rounded_to_single(exact: NDArray[Any], rounded: NDArray[Any]) -> bool:
     """Whole numbers do not count, since their rounding gives another valid label."""
     has_fractions = bool((np.modf(exact)[0] ** 2 > 0).any())
     return has_fractions and np.array_equal(exact.astype(np.float32), rounded, equal_nan=True)
-
-
-def has_same_projection(stored: Mapping[Any, Any], new: Mapping[Any, Any]) -> bool:
-    """Compares the attributes of grid mappings. Free text varies with the program that wrote it."""
-    pairs = {key: (np.ravel(stored[key]), np.ravel(new[key])) for key in stored.keys() & new.keys()}
-    return np.array_equal(*pairs.get("grid_mapping_name", ("", ""))) and all(
-        first.shape == second.shape and np.allclose(first, second, LABEL_TOLERANCE, equal_nan=True)
-        for first, second in pairs.values()
-        if first.dtype.kind in "iuf" and second.dtype.kind in "iuf"
-    )
 
 
 def are_labels_close(stored: xr.Variable, new: xr.Variable, is_index: bool) -> bool:
@@ -225,10 +220,13 @@ class LabelCheck:
 
     def _check_grid_mapping(self, name: Hashable, new: xr.Variable) -> None:
         def list_users(variables: Mapping[Hashable, xr.Variable]) -> set[Hashable]:
+            # Arithmetic drops a variable's `grid_mapping`, but keeps it as a coordinate.
+            is_mapping = "grid_mapping_name" in new.attrs
             return {
                 key
                 for key, item in variables.items()
                 if item.attrs.get("grid_mapping", item.encoding.get("grid_mapping")) == name
+                or (is_mapping and name in list_coordinates(item.attrs))
             }
 
         stored = self.group.variables

@@ -4,7 +4,6 @@ Whether a program meant to compute its write cannot be told after its end, and o
 be about to fill the template. So a crash that leaves the template also leaves this durable backup.
 """
 
-import atexit
 import contextlib
 import fcntl
 import json
@@ -139,17 +138,11 @@ def remove_obsolete_backups(roots: Collection[Path]) -> None:
                 shutil.rmtree(item.backup.parents[1], ignore_errors=True)
 
 
-def has_uncaught_exception() -> bool:
-    # An interactive session continues after an exception.
-    return hasattr(sys, "last_value") and not hasattr(sys, "ps1")
-
-
-@atexit.register
-def report_own_backups() -> None:
-    """It runs after the withdrawal of pending templates, which is registered later."""
+def report_own_backups(is_normal_exit: bool) -> None:
+    """Call it when this process ends, after any withdrawal of its templates."""
     backups = [path for path, (_, owner_id) in _own_backups.items() if owner_id == os.getpid()]
     for retained in filter(None, map(read_record, backups)):
-        if not has_uncaught_exception():
+        if is_normal_exit:
             retained.backup.with_name(EXIT_MARKER_NAME).touch()
         if retained.is_template_unfilled():
             message = f"{retained.root} is a template whose Dask variables are not written"
