@@ -876,9 +876,11 @@ def test_undefined_cast_has_the_value_of_x86(series: xr.DataArray) -> None:
             for target, integers in expected.items():
                 # With a stride, no compiler vectorizes the cast.
                 actual = np.repeat(np.array(values, source), 2)[::2].astype(target).tolist()
-                assert actual == integers, (source, target, actual)
-        assert np.full(9, np.nan).astype(int).tolist() == [-(2**63)] * 9
-        assert np.array([2.0**63, 1.5e19]).astype("u8").tolist() == [2**63, 15 * 10**18]
+                np.testing.assert_equal(actual, integers, f"{source} to {target}")
+        np.testing.assert_equal(np.full(9, np.nan).astype(int).tolist(), [-(2**63)] * 9)
+        np.testing.assert_equal(
+            np.array([2.0**63, 1.5e19]).astype("u8").tolist(), [2**63, 15 * 10**18]
+        )
         return 0
 
     if platform.machine() == "x86_64":

@@ -111,9 +111,10 @@ def test_concatenated_coordinate_is_not_cast_to_its_first_part(tmp_path: Path) -
     for index, levels in enumerate([[1, 2], [2.25, 2.75]]):
         xr.Dataset({"tas": ("x", [1.0, 2.0])}, {"x": levels}).to_netcdf(tmp_path / f"{index}.nc")
     data = xr.concat([hashfold.open_dataset(tmp_path / f"{index}.nc") for index in (0, 1)], "x")
+    (narrow := data.copy(deep=True)).x.encoding["dtype"] = np.dtype("i8")
     with expect_refusal(match=r"value 2\.25"):
-        write_output(data, tmp_path, "netcdf4")
-    write_output(data.drop_encoding(), tmp_path, "netcdf4")
+        write_output(narrow, tmp_path, "netcdf4")
+    write_output(data, tmp_path, "netcdf4")
     assert load_output(tmp_path, "netcdf4").x.values.tolist() == [1, 2, 2.25, 2.75]
 
 
