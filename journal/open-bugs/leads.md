@@ -6,13 +6,14 @@ The independent tests saw these once, or found them by reading. Each needs a scr
 
 - In one load run of lazy graphs with 2 MiB caches and erased disks, six succeeded jobs had unexpected prices, such as 919 and 924 for
   two tenants' runs of one graph. Nine further runs, with 8,957 jobs and 35 erasures, showed none, and neither did a later test.
-- A reader that follows a commit's link while the writer removes its directory may read a fill value.
-- A user's own `xarray.concat` may round coordinates.
+- Another program's reader may find a chunk absent if it is on another machine, or if its `open` blocks for over 100 ms inside a directory that a commit replaces.
+  Nothing reports such a lookup. A commit [waits for those that follow its links](../local-commits.md#overlapping-readers) on this machine.
+- A captured value lacks a function's annotations, `ABC.register` and `DataArray.encoding`. A package's `__subclasses__` omits the script's classes.
+- A deferred region write does not notice that another write has replaced its part of a shared chunk between the call and the computation.
 - xclim's `standardized_streamflow_index` once gave 8.21 instead of the local 7.42, possibly from an ill-conditioned fit. Of 1,560 random
   expressions, 16 differed from xarray's, apparently by rounding, infinities or time units. They were not traced. Another 1,500 chains
   had one difference, [in `arccosh`](../bugs/arccosh-of-negative-number.md).
 - A restart drops the test of a doubted node that is down. Its earlier results are still reviewed.
-- In a user's function, NaN becomes 0 as an integer, and so does a negative float as `uint8`. NumPy leaves both undefined.
 - After a rollback, a delayed deletion may take a later upload of a tree if the log has lost that tree's root
   ([why](../bugs/delayed-deletion-after-lost-epochs.md)).
 
@@ -29,7 +30,6 @@ The independent tests saw these once, or found them by reading. Each needs a scr
 - A failed survey for the progress message of `cluster remove` ends the command.
 - In a user's function, the integer checks double an operation's memory, and an exact subnormal product raises an underflow error
   if the function asks for such errors. Any edit of these checks changes the hashes of users' functions.
-- `put` of a directory fails on the links that a killed `save_mfdataset` left, until the next write removes them.
 - A node limited to 100 kB/s delays jobs by minutes.
 - Three unrepaired candidates of any one key block every confirmation of the placement, and a search among over 128 candidates proves
   nothing. Confirming each segment on its own would end both.
@@ -39,8 +39,7 @@ The independent tests saw these once, or found them by reading. Each needs a scr
   the descriptions that retention and reviews decode ([details](../bugs/admitted-graph-exceeds-node-memory.md)).
 - A job whose step records fit on no three nodes has no `waiting_for`.
 - The client of `e766293` reports `wait` against newer nodes as `unavailable`, instead of asking for an upgrade.
-- In a user's function, `np.concatenate` is not the `func` that `__array_function__` receives, so a duck array that compares them raises
-  `TypeError`. `np.arange` as a class attribute binds `self`, and `np.ndarray.take` cannot be pickled.
+- In a user's function, `np.ndarray.take` cannot be pickled.
 - The lowest seed needs `admin-token` at every start.
 - A release removes a stored description in its first pass. If its second pass, after a concurrent release, then fails, the repeated
   release lists nothing, and the shared objects stay readable until the sweep. A deletion has no second pass.
