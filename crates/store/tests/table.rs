@@ -169,6 +169,24 @@ async fn a_tolerant_table_reports_damage_once_and_can_be_repaired() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_table_whose_files_are_all_deleted_reports_data_loss() {
+    // One entry stays in the log, and the others cause flushes.
+    for entry_count in [1, 1000] {
+        let mut process = Process::new(0);
+        fill_table(&open_table(&process, true).unwrap(), 0..entry_count).await;
+        process.restart(true);
+        for suffix in process.disk.list_files("test.").unwrap() {
+            process.disk.remove_file(&format!("test.{suffix}")).unwrap();
+        }
+        let table = open_table(&process, true).unwrap();
+        assert!(table.has_lost_data() && !table.is_new(), "{entry_count} entries");
+        process.restart(true);
+        hashfold_store::remove_files(&process.disk, "test").unwrap();
+        assert!(open_table(&process, true).unwrap().is_new(), "{entry_count} entries");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_full_disk_bounds_memory_until_space_returns() {
     let mut process = Process::new(0);
     let table = open_table(&process, false).unwrap();

@@ -26,6 +26,9 @@ use std::{ops::Range, sync::Arc, time::Duration};
 
 /// The name of the empty file that says that a table has lost synced data.
 pub(crate) const LOSS_MARKER_SUFFIX: &str = "lost";
+/// An empty file with this prefix records that a table was created. Its name does not start with the
+/// table's, so it outlasts an accidental deletion of all files that do.
+pub(crate) const TABLE_MARKER_PREFIX: &str = "created.";
 
 /// A growing file leaves the page cache in blocks of this size.
 pub(crate) const RELEASE_BLOCK_BYTES: u64 = 1 << 20;
@@ -120,7 +123,12 @@ pub trait DiskFile: Send + Sync {
 
 /// Deletes the log, table or object store called `name`, which must not be open.
 pub fn remove_files(disk: &dyn Disk, name: &str) -> Result<()> {
-    // The marker goes last, so that a crash cannot leave a damaged table without it.
+    let prefix = format!("{TABLE_MARKER_PREFIX}{name}.");
+    for suffix in disk.list_files(&prefix)? {
+        disk.remove_file(&format!("{prefix}{suffix}"))?;
+        disk.sync_directory()?;
+    }
+    // The loss marker goes last, so that a crash cannot leave a damaged table without it.
     let (markers, others): (Vec<_>, Vec<_>) = (disk.list_files(&format!("{name}."))?.into_iter())
         .partition(|suffix| suffix == LOSS_MARKER_SUFFIX);
     for suffixes in [others, markers] {

@@ -1,13 +1,13 @@
 //! Opening a table, and recording the loss of synced data.
 //!
 //! There is no manifest. The log's first record is the number of committed flushes, and the runs'
-//! names must cover exactly those, so a missing file is detected. A marker file records a loss
-//! before anything removes the evidence of it.
+//! names must cover exactly those, so a missing file is detected. One marker file records that the
+//! table exists, and another records a loss before anything removes the evidence of it.
 
 use super::memory::MemoryTable;
 use super::run::{FlushRange, Run, RunWriter};
 use super::{Shared, State, TableOptions};
-use crate::disk::{Disk, LOSS_MARKER_SUFFIX, TemporaryFile};
+use crate::disk::{Disk, LOSS_MARKER_SUFFIX, TABLE_MARKER_PREFIX, TemporaryFile};
 use crate::error::ignore_corruption;
 use crate::{Error, Log, Result};
 use bytes::Bytes;
@@ -74,11 +74,13 @@ impl Shared {
         TemporaryFile::remove_all(&*disk, &prefix)?;
         let suffixes = disk.list_files(&prefix)?;
         let ranges: Vec<_> = suffixes.iter().filter_map(|s| FlushRange::parse_suffix(s)).collect();
+        let table_marker = format!("{TABLE_MARKER_PREFIX}{name}.table");
+        let was_created = !disk.list_files(&table_marker)?.is_empty();
         let (log, recovery) = Log::open(disk.clone(), name, tasks)?;
         let logged_flush_count = recovery.records.first().and_then(decode_flush_count);
         let batches = &recovery.records[usize::from(logged_flush_count.is_some())..];
-        let is_log_damaged =
-            recovery.has_lost_data || logged_flush_count.is_none() && !ranges.is_empty();
+        let is_log_damaged = recovery.has_lost_data
+            || logged_flush_count.is_none() && (was_created || !ranges.is_empty());
         let flush_count = logged_flush_count.or(ranges.iter().map(|range| range.end).max());
         let flush_count = flush_count.unwrap_or(0);
         if is_log_damaged {
@@ -87,6 +89,11 @@ impl Shared {
         if is_log_damaged || logged_flush_count.is_none() {
             let records = [&[encode_flush_count(flush_count)], batches].concat();
             log.rewrite_blocking(log.get_end_position(), &records)?;
+        }
+        if !was_created {
+            // The log's first record is durable, so a crash cannot leave the marker without it.
+            disk.create_file(&table_marker)?;
+            disk.sync_directory()?;
         }
         let (runs, has_lost_runs) = recover_runs(&disk, name, ranges, flush_count)?;
         let has_lost_data =
