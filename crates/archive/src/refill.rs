@@ -273,19 +273,38 @@ impl State {
         }
     }
 
-    /// Succeeds if every pack of the share of `owner` has enough fragments, or cannot be decoded.
-    /// Returns the voters that did not answer.
+    /// For a node that has lost its records, and so cannot tell which packs have lost a fragment.
+    pub async fn refill_all_packs(&self) -> Result<()> {
+        let voters = self.control.get_voters();
+        if voters.len() <= MAX_VOTERS_WITHOUT_PACKS {
+            return Ok(());
+        }
+        let silent_nodes =
+            self.refill_range(&voters, compute_share(0, 1), RefillScope::AllVoters).await?;
+        (silent_nodes.len() < MIN_HOLDER_COUNT).then_some(()).ok_or(ArchiveError::Unavailable)
+    }
+
     async fn refill_share(
         &self,
         voters: &[DiskId],
         owner: NodeIndex,
         scope: RefillScope,
     ) -> Result<BTreeSet<NodeIndex>> {
-        let mut silent_nodes = BTreeSet::new();
         let Some(ordinal) = voters.iter().position(|(node, _)| *node == owner) else {
-            return Ok(silent_nodes);
+            return Ok(BTreeSet::new());
         };
-        let (first_pack, last_pack) = compute_share(ordinal, voters.len());
+        self.refill_range(voters, compute_share(ordinal, voters.len()), scope).await
+    }
+
+    /// Succeeds if every pack from `first_pack` to `last_pack` has enough fragments, or cannot be
+    /// decoded. Returns the voters that did not answer.
+    async fn refill_range(
+        &self,
+        voters: &[DiskId],
+        (first_pack, last_pack): (Hash, Hash),
+        scope: RefillScope,
+    ) -> Result<BTreeSet<NodeIndex>> {
+        let mut silent_nodes = BTreeSet::new();
         let (mut next_pack, mut result) = (Some(first_pack), Ok(()));
         while let Some(first_pack) = next_pack.filter(|pack| *pack <= last_pack) {
             let limit = ROUND_FRAGMENT_COUNT / voters.len();

@@ -3,6 +3,7 @@
 use crate::fragments::FragmentRecord;
 use crate::{Result, state::State};
 use hashfold_model::{Handle, Hash};
+use hashfold_transport::watch;
 use std::sync::{Arc, atomic::Ordering};
 use std::time::Duration;
 use tokio::time::sleep;
@@ -35,12 +36,17 @@ impl State {
         let mut verification_at = tokio::time::Instant::now() + interval;
         let (mut views, mut retry_delay) = (self.view.clone(), Some(Duration::ZERO));
         let mut has_lost_data = self.fragments.objects.has_lost_data();
+        let mut record_loss = self.fragments.table.subscribe_data_loss();
         loop {
             let is_pending = self.is_fragment_repair_pending.load(Ordering::SeqCst);
             let part = tokio::select! {
                 biased;
                 _ = losses.recv() => {
                     has_lost_data = true;
+                    self.is_fragment_repair_pending.store(true, Ordering::SeqCst);
+                    None
+                }
+                Ok(()) = record_loss.changed() => {
                     self.is_fragment_repair_pending.store(true, Ordering::SeqCst);
                     None
                 }
@@ -55,7 +61,12 @@ impl State {
             // This check covers the losses that are still queued.
             losses = losses.resubscribe();
             views.mark_unchanged();
-            let failure = self.scrub_fragments(part).await.unwrap_or(Some(RepairFailure::Storage));
+            record_loss.mark_unchanged();
+            let mut failure =
+                self.scrub_fragments(part).await.unwrap_or(Some(RepairFailure::Storage));
+            if self.fragments.table.has_lost_data() {
+                failure = failure.max(self.replace_lost_records(&mut record_loss).await.err());
+            }
             // A full disk also keeps the records of the fragments that it never acknowledged.
             let is_pending = failure == Some(RepairFailure::NodesUnavailable)
                 || failure == Some(RepairFailure::Storage) && has_lost_data;
@@ -111,6 +122,21 @@ impl State {
             self.restore_missing_records().await?;
         }
         Ok(failure)
+    }
+
+    /// A fragment that is lost with its record shows only in the other nodes' records of its pack.
+    async fn replace_lost_records(
+        &self,
+        record_loss: &mut watch::Receiver<bool>,
+    ) -> std::result::Result<(), RepairFailure> {
+        let is_refilled = tokio::select! {
+            biased;
+            // Further damage needs another survey.
+            _ = record_loss.changed() => false,
+            result = self.refill_all_packs() => result.is_ok(),
+        };
+        let is_replaced = is_refilled && self.fragments.table.clear_data_loss().await.is_ok();
+        is_replaced.then_some(()).ok_or(RepairFailure::NodesUnavailable)
     }
 
     async fn verify_fragment(&self, Handle { hash, size, .. }: Handle) -> Result<bool> {

@@ -258,16 +258,17 @@ async fn the_scrub_repairs_fragments_and_their_records() {
     cluster.assert_restorable(&coverage, &objects).await;
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_refill_is_pending_until_a_restarted_node_has_its_lost_fragments() {
+/// Truncates `file_names` on two nodes in turn, and then needs the fragments of both.
+async fn check_refill_after_damage(file_names: &[&str]) {
     let mut cluster = Cluster::start(7, 0).await;
     let objects = cluster.upload_tree(&SMALL_SIZES).await;
     let coverage = cluster.accept_job(&objects).await;
     sleep(Duration::from_secs(5)).await;
     for node in [5, 6] {
         cluster.crash_node(node);
-        let segment = cluster.disks[&node].open_file("fragments.durable.00000000.segment");
-        segment.unwrap().unwrap().truncate(0).unwrap();
+        for name in file_names {
+            cluster.disks[&node].open_file(name).unwrap().unwrap().truncate(0).unwrap();
+        }
         cluster.start_node(node).await;
         let archive = &cluster.processes[&node].archive;
         wait_until("no refill is pending", || !archive.is_refill_pending()).await;
@@ -275,6 +276,17 @@ async fn a_refill_is_pending_until_a_restarted_node_has_its_lost_fragments() {
     // Any three fragments decode, so every pack needs those of both nodes.
     (0..4).for_each(|node| cluster.crash_node(node));
     cluster.assert_restorable(&coverage, &objects).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_refill_is_pending_until_a_restarted_node_has_its_lost_fragments() {
+    check_refill_after_damage(&["fragments.durable.00000000.segment"]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn fragments_that_are_lost_with_their_records_are_rebuilt() {
+    let file_names = ["fragments.durable.00000000.segment", "fragment_records.log"];
+    check_refill_after_damage(&file_names).await;
 }
 
 #[tokio::test(start_paused = true)]
