@@ -9,11 +9,13 @@ import functools
 import itertools
 import json
 import tempfile
+from collections.abc import Hashable, Mapping
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 import xarray as xr
+from h5netcdf import CompatibilityError
 from numpy.typing import NDArray
 
 from hashfold import _native
@@ -49,8 +51,8 @@ def create_time_coder(variable: xr.Variable) -> xr.coders.CFDatetimeCoder:
     return xr.coders.CFDatetimeCoder(use_cftime=False, time_unit=unit)
 
 
-def read_skeleton(path: Path) -> xr.Dataset:
-    """A placeholder keeps its `TREE_ATTRIBUTE`."""
+def read_skeleton(path: Path) -> tuple[xr.Dataset, dict[Hashable, str]]:
+    """Also returns the name of each placeholder's result."""
     raw = xr.load_dataset(path, engine="h5netcdf", decode_cf=False)
     coders: Any = {key: create_time_coder(variable) for key, variable in raw.variables.items()}
     # Only with this coder does a duration keep its stored resolution.
@@ -61,29 +63,50 @@ def read_skeleton(path: Path) -> xr.Dataset:
     skeleton = skeleton.load().drop_encoding()
     variables = skeleton.variables
     coordinate_keys = [key for key in variables if COORDINATE_ATTRIBUTE in variables[key].attrs]
+    tree_names = {
+        key: variable.attrs[TREE_ATTRIBUTE]
+        for key, variable in variables.items()
+        if TREE_ATTRIBUTE in variable.attrs
+    }
     for variable in variables.values():
         variable.attrs = {
             name.removeprefix(ATTRIBUTE_PREFIX): value
             for name, value in variable.attrs.items()
-            if name == TREE_ATTRIBUTE or name.startswith(ATTRIBUTE_PREFIX)
+            if name.startswith(ATTRIBUTE_PREFIX)
         }
-    return skeleton.set_coords(coordinate_keys)
+    return skeleton.set_coords(coordinate_keys), tree_names
 
 
-def write_skeleton(skeleton: xr.Dataset, path: Path) -> None:
+def create_netcdf_error(skeleton: xr.Dataset, cause: Exception) -> InvalidInputError:
+    message = f"the dataset is not valid in NetCDF: {cause}"
+    for key, variable in skeleton.variables.items():
+        if not isinstance(variable.dtype, np.dtype):
+            message += (
+                f"\nVariable {key!r} has the pandas dtype {variable.dtype}; "
+                "convert it to numbers, strings or times without a zone"
+            )
+    return InvalidInputError(message)
+
+
+def write_skeleton(skeleton: xr.Dataset, tree_names: Mapping[Hashable, str], path: Path) -> None:
     """Fails unless `read_skeleton` returns the same values."""
     encoded = skeleton.reset_coords().drop_encoding()
     for key, variable in encoded.variables.items():
-        variable.attrs = {
-            name if name == TREE_ATTRIBUTE else f"{ATTRIBUTE_PREFIX}{name}": value
-            for name, value in variable.attrs.items()
-        }
+        for name in variable.attrs:
+            if not isinstance(name, str):
+                raise InvalidInputError(f"attribute name {name!r} of variable {key!r} is no string")
+        variable.attrs = {ATTRIBUTE_PREFIX + name: value for name, value in variable.attrs.items()}
+        if key in tree_names:
+            variable.attrs[TREE_ATTRIBUTE] = tree_names[key]
         if key in skeleton.coords:
             variable.attrs[COORDINATE_ATTRIBUTE] = 1
         if isinstance(variable.dtype, np.dtype) and variable.dtype.kind in "MO":
             variable.attrs[DTYPE_ATTRIBUTE] = variable.dtype.name
-    encoded.to_netcdf(path, engine="h5netcdf")
-    stored = read_skeleton(path)
+    try:
+        encoded.to_netcdf(path, engine="h5netcdf")
+    except (CompatibilityError, NotImplementedError, TypeError, ValueError) as error:
+        raise create_netcdf_error(skeleton, error) from error
+    stored, _ = read_skeleton(path)
     for key, variable in skeleton.variables.items():
         if not variable.equals(stored.variables[key]):
             raise InvalidInputError(
@@ -105,26 +128,29 @@ def publish_dataset(
     client, skeleton = get_default_client(), dataset.drop_encoding()
     variables = skeleton.variables.items()
     lazy_keys = [key for key, value in variables if isinstance(value._data, LazyArray)]
-    arrays, descriptions = describe_object(dataset)
-    plan = Plan([array.expression for array in arrays], client, descriptions)
-    _, computations = plan.compute_tiles(client)
-    trees = []
+    tree_names = {}
     for index, key in enumerate(lazy_keys):
         variable = skeleton.variables[key]
-        if index not in computations:
+        if variable.size == 0:
             variable._data = np.empty(variable.shape, variable.dtype)
             continue
-        [result] = client.lookup_results([computations[index]])
-        if result is None:
-            raise InvalidInputError(f"the result of variable {key!r} is unconfirmed")
-        trees.append((str(index), result.size, result.hash))
-        scalar = xr.Variable((), np.int8(0), variable.attrs | {TREE_ATTRIBUTE: str(index)})
+        tree_names[key], scalar = str(index), xr.Variable((), np.int8(0), variable.attrs)
         skeleton = (skeleton.assign_coords if key in skeleton.coords else skeleton.assign)(
             {key: scalar}
         )
     with tempfile.TemporaryDirectory(prefix="hashfold-") as directory:
         path = Path(directory, SKELETON_NAME)
-        write_skeleton(skeleton, path)
+        # Before the job, so that an invalid dataset costs nothing.
+        write_skeleton(skeleton, tree_names, path)
+        arrays, descriptions = describe_object(dataset)
+        plan = Plan([array.expression for array in arrays], client, descriptions)
+        trees = []
+        for index, computation in plan.compute_tiles(client)[1].items():
+            [result] = client.lookup_results([computation])
+            key = lazy_keys[index]
+            if result is None:
+                raise InvalidInputError(f"the result of variable {key!r} is unconfirmed")
+            trees.append((tree_names[key], result.size, result.hash))
         connection = _native.RefConnection(client._connection)
         hash = connection.store_tree((SKELETON_NAME, path), trees)
     return set_ref(name, hash, if_version=if_version, client=client)
@@ -190,12 +216,11 @@ def open_result(file_system: TreeFileSystem, path: str) -> xr.Dataset:
         return array.to_dataset(name=metadata["name"] or "array")
     with tempfile.NamedTemporaryFile(prefix="hashfold-") as copy:
         Path(copy.name).write_bytes(read_file(file_system, file))
-        skeleton = read_skeleton(Path(copy.name))
+        skeleton, tree_names = read_skeleton(Path(copy.name))
     variables = dict(skeleton.variables)
-    for key, variable in variables.items():
-        if (name := variable.attrs.pop(TREE_ATTRIBUTE, None)) is not None:
-            metadata = read_metadata(file_system, f"{path}/{name}")
-            values = read_tiles(file_system, f"{path}/{name}", metadata)
-            variables[key] = xr.Variable(metadata["dims"], values, variable.attrs)
+    for key, name in tree_names.items():
+        metadata = read_metadata(file_system, f"{path}/{name}")
+        values = read_tiles(file_system, f"{path}/{name}", metadata)
+        variables[key] = xr.Variable(metadata["dims"], values, variables[key].attrs)
     coordinates = {key: variables.pop(key) for key in skeleton.coords}
     return xr.Dataset(variables, coordinates, skeleton.attrs)

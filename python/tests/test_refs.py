@@ -2,9 +2,11 @@
 
 from datetime import UTC, datetime
 from pathlib import Path
+from typing import Any
 
 import hashfold
 import numpy as np
+import pandas as pd
 import pytest
 import xarray as xr
 from hashfold.arrays.compat.xarray_hooks import is_lazy
@@ -80,6 +82,38 @@ def test_a_published_dataset_keeps_its_labels_or_is_refused() -> None:
     dataset.coords["region"] = ("x", np.array(["coast", None], object))
     with pytest.raises(hashfold.InvalidInputError, match="variable 'region'"):
         hashfold.publish_dataset(dataset, "labels")
+
+
+@pytest.mark.usefixtures("cluster")
+def test_a_published_dataset_keeps_attributes_with_internal_names(tmp_path: Path) -> None:
+    create_dataset(tmp_path / "tas.nc")
+    dataset = derive_dataset(hashfold.open_dataset(tmp_path / "tas.nc"))
+    for variable in dataset.variables.values():
+        variable.attrs |= {"hashfold_tree": "0", "hashfold_coordinate": 1, "user_name": "kept"}
+    actual = hashfold.open_dataset(hashfold.publish_dataset(dataset, "attributes").url)
+    xr.testing.assert_identical(actual.compute(), dataset.compute())
+
+
+@pytest.mark.parametrize(
+    ("change", "message"),
+    [
+        (lambda data: data.groupby_bins("x", [-1, 3, 9]).mean(), "'x_bins' has the pandas dtype"),
+        (lambda data: data.assign(land=("y", pd.Categorical([*"abcab"]))), "'land' has the pandas"),
+        (lambda data: data.stack(point=["y", "x"]), "MultiIndex"),
+        (lambda data: data.assign_attrs(source=None), "'source'"),
+        (lambda data: data.assign_attrs(is_final=True), "boolean"),
+        (lambda data: data.rename(tas="air/tas"), "air/tas"),
+        (lambda data: data.assign(tas=data.tas.assign_attrs({3: 4})), "attribute name 3"),
+    ],
+)
+def test_a_dataset_that_is_invalid_in_netcdf_is_refused_before_its_job(
+    cluster: hashfold.Client, tmp_path: Path, change: Any, message: str
+) -> None:
+    create_dataset(tmp_path / "tas.nc")
+    dataset, earlier_job = change(hashfold.open_dataset(tmp_path / "tas.nc")), cluster.last_job
+    with pytest.raises(hashfold.InvalidInputError, match=message):
+        hashfold.publish_dataset(dataset, "invalid")
+    assert cluster.last_job is earlier_job
 
 
 def test_a_ref_names_a_result_or_stored_files(cluster: hashfold.Client, tmp_path: Path) -> None:
