@@ -286,6 +286,26 @@ def test_distinct_lazy_labels_keep_the_dtypes_of_xarray(name: str, items: list[A
         np.testing.assert_array_equal(actual, reduce_groups(np.asarray), strict=True)
 
 
+@pytest.mark.parametrize("names", [["x"], ["time"], ["region"], ["x", "time"]])
+@pytest.mark.parametrize("is_dataset", [False, True])
+def test_lazy_labels_keep_the_dimension_order_of_xarray(names: list[str], is_dataset: bool) -> None:
+    def reduce_groups(convert: Any) -> Any:
+        array = xr.DataArray(convert(np.arange(24.0).reshape(3, 4, 2)), dims=("time", "x", "y"))
+        labels = {
+            "time_label": ("time", convert(np.array([0, 1, 0]))),
+            "x_label": ("x", convert(np.array([0, 1, 0, 1]))),
+            "region_label": (("time", "x"), convert(np.arange(12).reshape(3, 4) % 2)),
+        }
+        array = array.assign_coords({f"{name}_label": labels[f"{name}_label"] for name in names})
+        item = array.to_dataset(name="tas") if is_dataset else array
+        result = item.groupby([f"{name}_label" for name in names]).sum()
+        return result["tas"].variable if is_dataset else result.variable
+
+    actual = reduce_groups(convert_to_lazy).compute()
+    with xr.set_options(**PLAIN_OPTIONS):
+        xr.testing.assert_equal(actual, reduce_groups(np.asarray))
+
+
 @pytest.mark.parametrize("name", ["any", "count", "sum"])
 def test_lazy_bins_have_the_dtype_of_dask_bins(name: str) -> None:
     """xarray cannot know that no bin is empty, so it leaves room for NaN."""

@@ -117,6 +117,17 @@ def test_factorizations_agree_with_numpy(
         np.testing.assert_allclose(q @ np.triu(r / scale), matrix, 0, 1e-13)
 
 
+@pytest.mark.parametrize("shape", [(5, 5), (300_000, 3)])
+def test_qr_is_that_of_numpy_with_a_positive_diagonal(shape: tuple[int, int]) -> None:
+    matrix = np.random.default_rng(0).normal(size=shape)
+    lazy: Any = convert_to_lazy(matrix)
+    q, r = manager.ChunkManager().compute(*np.linalg.qr(lazy))
+    expected_q, expected_r = np.linalg.qr(matrix)
+    signs = np.sign(np.diag(expected_r))
+    np.testing.assert_allclose(q, expected_q * signs, 0, 1e-11)
+    np.testing.assert_allclose(r, expected_r * signs[:, None], 0, 1e-10)
+
+
 def test_automatic_chunks_have_at_most_128_mib() -> None:
     array = xr.DataArray(convert_to_lazy(np.broadcast_to(np.float32(0), (1461, 180, 360))))
     assert array.chunk(dim_0=-1, dim_1="auto", dim_2="auto").data.chunksize == (1461, 60, 360)

@@ -218,6 +218,18 @@ def may_have_empty_groups(groups: Any, dim: Any) -> bool:
     )
 
 
+def restore_dimension_order(groups: Any, result: Any) -> Any:
+    """For lazy labels xarray moves their dimensions last, unlike for labels in memory."""
+    [grouper, *other_groupers] = groups.groupers
+    if other_groupers or grouper.name not in result.dims:
+        return result
+    if isinstance(result, xr.Dataset):
+        return result.transpose(grouper.name, ...)
+    groups = copy.copy(groups)
+    groups._obj = groups._original_obj
+    return groups._restore_dim_order(result)
+
+
 @install_hook("reduce", groupby.DataArrayGroupByBase, groupby.DatasetGroupByBase)
 def reduce_groups(
     original: Original, groups: Any, /, func: Any, dim: Any = None, **options: Any
@@ -230,9 +242,11 @@ def reduce_groups(
             refuse_operation(f"{func!r} of the groups of a lazy array", "Compute the labels. ")
         options.pop("shortcut", None), options.pop("axis", None)
         if may_have_empty_groups(groups, dim) or options.get("min_count"):
-            return groups._flox_reduce(dim, func=statistic, fills_empty_groups=True, **options)
-        # xarray's default of NaN would turn integers and booleans into floats.
-        return groups._flox_reduce(dim, func=statistic, fill_value=None, **options)
+            options["fills_empty_groups"] = True
+        else:
+            # xarray's default of NaN would turn integers and booleans into floats.
+            options["fill_value"] = None
+        return restore_dimension_order(groups, groups._flox_reduce(dim, func=statistic, **options))
     if options.get("numeric_only"):
         groups = drop_non_numbers(groups, statistic)
     general_names = ("axis", "keep_attrs", "keepdims", "numeric_only", "shortcut")
