@@ -4,7 +4,7 @@
 //! export first *claims* its empty prefix for the tree's digest. Every later request for a key under
 //! it, however delayed or repeated, then has the same contents.
 
-use hashfold_model::{Kind, Set};
+use hashfold_model::{Hash, Kind, Set};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
@@ -47,6 +47,8 @@ pub enum ExportRefusal {
     ForeignObject(String),
     #[error("it is inside the export that {0:?} has claimed")]
     EnclosingExport(String),
+    #[error("the tree's path {0:?} has a name that Hashfold reserves in buckets, so rename it")]
+    ReservedName(String),
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -68,9 +70,12 @@ pub(super) fn join_key(prefix: &str, name: &str) -> String {
     }
 }
 
-/// Whether `key` is a claim or a marker, which is no part of a tree.
+/// Whether `key` is a claim, a marker or their directory, which is no part of a tree.
 pub(super) fn is_claim_key(key: &str) -> bool {
-    key.rsplit('/').nth(1) == Some(CLAIM_DIRECTORY)
+    key.rsplit_once('/').is_some_and(|(directory, name)| {
+        directory.rsplit('/').next() == Some(CLAIM_DIRECTORY)
+            && (name.is_empty() || name == CLAIM_NAME || name.parse::<Hash>().is_ok())
+    })
 }
 
 /// Whether `key` is a temporary object, which is no part of a tree either.
@@ -118,6 +123,12 @@ impl Export {
         &self,
         target: &T,
     ) -> Result<Set<String>, ExportError<T::Error>> {
+        let is_reserved = |name: &&String| {
+            is_pending_key(name) || name.split('/').any(|part| part == CLAIM_DIRECTORY)
+        };
+        if let Some(name) = self.names.iter().find(is_reserved) {
+            return Err(ExportError::Refused(ExportRefusal::ReservedName(name.clone())));
+        }
         let mut outer_keys: Vec<_> = list_enclosing_claims(&self.prefix).collect();
         outer_keys.extend((!self.prefix.is_empty()).then(|| self.prefix.clone()));
         if let Some(key) = target.find_object(&outer_keys).await? {

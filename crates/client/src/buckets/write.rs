@@ -41,6 +41,9 @@ fn ignore_denial<T>(result: Result<T>) -> Result<Option<T>> {
 fn convert_export_error(url: &str, error: ExportError<ClientError>) -> ClientError {
     match error {
         ExportError::Target(error) => error,
+        ExportError::Refused(cause @ ExportRefusal::ReservedName(_)) => {
+            ClientError::InvalidInput(format!("cannot write {url}: {cause}"))
+        }
         ExportError::Refused(cause) => ClientError::InvalidInput(format!(
             "cannot write {url}: {cause}. A tree in a bucket is never changed, so write to a new \
              prefix, or first delete all objects under the existing one"

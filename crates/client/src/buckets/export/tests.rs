@@ -115,6 +115,33 @@ fn a_foreign_or_changed_tree_is_never_touched() {
 }
 
 #[test]
+fn a_reserved_name_is_refused_unless_it_is_a_copied_claim() {
+    let marker = format!(".hashfold-export/{}", Kind::Blob.hash_bytes(b""));
+    for (name, is_claim) in [
+        (".hashfold-export/claim", true),
+        (&format!("a/{marker}"), true),
+        (".hashfold-export/notes", false),
+        ("a/.hashfold-export/notes", false),
+        ("a/.hashfold-export/logs/claim", false),
+        (".hashfold-export", false),
+        ("a/.hashfold-pending-notes", false),
+    ] {
+        let objects = RefCell::default();
+        let mut target = ModelTarget::new(&objects, "out", "1");
+        let expected_files = target.files.clone();
+        target.files.insert(name.into(), "contents".into());
+        if is_claim {
+            assert_eq!(target.run_export(99), Some(Ok(())));
+            assert_eq!(target.read_tree(), expected_files);
+        } else {
+            let refusal = ExportError::Refused(ExportRefusal::ReservedName(name.into()));
+            assert_eq!(target.run_export(99), Some(Err(refusal)));
+            assert!(objects.borrow().is_empty());
+        }
+    }
+}
+
+#[test]
 fn each_concurrent_export_that_succeeds_keeps_its_whole_tree() {
     for seed in 0..20_000 {
         let (mut random, objects) = (StdRng::seed_from_u64(seed), RefCell::default());
