@@ -42,9 +42,11 @@ build_modules() {
         sed -n 's/.*"executable":"\([^"]*\.wasm\)".*/\1/p'
 }
 
-# The C library's exp, log and pow are faster than those of the target.
+# The C library's exp, log and pow are faster than those of the target. The kernels' measured fuel
+# (`crates/estimate/src/kernel_fuel.json`) is that of a build without LTO.
 build_kernels() {
-    CC=clang-19 AR=ar build_modules rustc --target wasm32-unknown-unknown --package arrays "$@" \
+    CARGO_PROFILE_RELEASE_LTO=false CARGO_PROFILE_RELEASE_CODEGEN_UNITS=16 CC=clang-19 AR=ar \
+        build_modules rustc --target wasm32-unknown-unknown --package arrays "$@" \
         -- -Lnative=/usr/lib/wasm32-wasi -lstatic=c
 }
 

@@ -146,6 +146,56 @@ def test_wholly_missing_grib_field_is_nan(tmp_path: Path, packing: str) -> None:
     np.testing.assert_array_equal(actual.reshape(2, -1), np.where(fields == 9999, np.nan, fields))
 
 
+def create_grib_sections(
+    parameter: int, packing: str, phase: int = 0, **keys: int
+) -> dict[int, bytes]:
+    """By number, the sections of a field that lacks every third point, from `phase` on."""
+    import eccodes
+
+    handle = eccodes.codes_grib_new_from_samples("regular_ll_sfc_grib2")
+    eccodes.codes_set_key_vals(handle, {"paramId": parameter, "bitmapPresent": 1})
+    eccodes.codes_set(handle, "bitsPerValue", 12)
+    eccodes.codes_set_values(handle, np.arange(496.0))
+    eccodes.codes_set(handle, "packingType", f"grid_{packing}")
+    values = np.arange(496.0) + parameter
+    eccodes.codes_set_values(handle, np.where(np.arange(496) % 3 != phase, values, 9999))
+    for key, value in keys.items():
+        eccodes.codes_set(handle, key, value)
+    message, offset, sections = eccodes.codes_get_message(handle), 16, {}
+    eccodes.codes_release(handle)
+    while message[offset:] != b"7777":
+        size = int.from_bytes(message[offset : offset + 4])
+        sections[message[offset + 4]] = message[offset : offset + size]
+        offset += size
+    return sections
+
+
+def assert_message_agrees_with_cfgrib(path: Path, sections: list[bytes]) -> xr.Dataset:
+    body = b"".join(sections)
+    path.write_bytes(b"GRIB\xff\xff\0\2" + (len(body) + 20).to_bytes(8) + body + b"7777")
+    expected = xr.load_dataset(path, engine="cfgrib", indexpath="")
+    assert_same_dataset(hashfold.open_dataset(path), expected, 1e-4)
+    return expected
+
+
+@pytest.mark.parametrize(
+    "packing", ["simple", "complex", "complex_spatial_differencing", "ccsds", "jpeg"]
+)
+def test_grib_field_of_integers_agrees_with_cfgrib(tmp_path: Path, packing: str) -> None:
+    sections = create_grib_sections(165, packing, typeOfOriginalFieldValues=1)
+    assert sections[5][20] == 1
+    assert_message_agrees_with_cfgrib(tmp_path / "wind.grib2", list(sections.values()))
+
+
+def test_grib_field_reuses_the_last_bitmap_of_its_message(tmp_path: Path) -> None:
+    phases = {165: 0, 166: 1, 207: 1, 260260: 1}
+    first, *others = (create_grib_sections(key, "simple", phase) for key, phase in phases.items())
+    sections, bitmaps = list(first.values()), [others[0][6], *[b"\0\0\0\6\6\xfe"] * 2]
+    for field, bitmap in zip(others, bitmaps, strict=True):
+        sections += [field[4], field[5], bitmap, field[7]]
+    assert len(assert_message_agrees_with_cfgrib(tmp_path / "wind.grib2", sections)) == 4
+
+
 TILES = {"tiled": True, "blockxsize": 16, "blockysize": 32}
 TIFF_LAYOUTS: list[tuple[str, dict[str, Any]]] = [
     ("uint16", {"compress": "deflate", "predictor": 2, "nodata": 288, **TILES}),
@@ -268,6 +318,22 @@ def test_parquet_nulls_stay_missing(tmp_path: Path, write_statistics: bool) -> N
     expected = table.astype({"is_land": "f8", "depth": "f8"})
     for name in ("source.code", "is_land", "depth", "code"):
         np.testing.assert_array_equal(actual[name].values, expected[name].to_numpy(), strict=True)
+
+
+@pytest.mark.parametrize(
+    ("dtype", "value"), [("Int64", 2**53 + 1), ("Int64", -(2**53) - 1), ("UInt64", 2**64 - 1)]
+)
+@pytest.mark.parametrize("name", ["code", "index"])
+def test_large_parquet_integer_beside_a_null_is_not_rounded(
+    tmp_path: Path, dtype: str, value: int, name: str
+) -> None:
+    """The column `index` is loaded on the client."""
+    for path, item in [("exact.parquet", 2**53 - 1), ("large.parquet", value)]:
+        pd.DataFrame({name: pd.array([item, None], dtype)}).to_parquet(tmp_path / path)
+    actual = hashfold.open_dataset(tmp_path / "exact.parquet")[name].values
+    np.testing.assert_array_equal(actual, [2**53 - 1, np.nan])
+    with pytest.raises(hashfold.HashfoldError, match=r"must be below 2\^53"):
+        hashfold.open_dataset(tmp_path / "large.parquet").compute()
 
 
 def test_partitioned_parquet_is_refused_with_a_pattern_that_opens(tmp_path: Path) -> None:

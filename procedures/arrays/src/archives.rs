@@ -1,6 +1,6 @@
 //! Decoders for GRIB2 messages and Parquet column chunks. They return little-endian elements.
 
-use crate::element::ElementType;
+use crate::element::{ElementType, check_integers};
 use anyhow::{Context, Result, bail, ensure};
 use parquet::basic::{Compression, Repetition, Type as PhysicalType};
 use parquet::column::reader::ColumnReaderImpl;
@@ -11,20 +11,47 @@ use parquet::schema::types::{ColumnDescriptor, ColumnPath, Type};
 use serde::Deserialize;
 use std::sync::Arc;
 
-/// The `f32` values of one field of a message. Missing ones are NaN.
-pub fn decode_grib_field(mut message: Vec<u8>, field_index: usize) -> Result<Vec<u8>> {
-    let file = grib::from_bytes(&message[..])?;
-    let (_, field) = file.iter().nth(field_index).context("the message lacks the field")?;
-    let (offset, size) = (field.5.body.offset, field.5.body.size);
-    drop(field);
-    drop(file);
-    unscale_constant_field(&mut message[offset..offset + size]);
+/// In a bitmap section: the field has the last bitmap that its message has defined.
+const PREVIOUS_BITMAP: u8 = 254;
+const NO_BITMAP: u8 = 255;
 
-    let file = grib::from_bytes(message)?;
+/// The `f32` values of one field of a message. Missing ones are NaN.
+pub fn decode_grib_field(message: Vec<u8>, field_index: usize) -> Result<Vec<u8>> {
+    let file = grib::from_bytes(&message[..])?;
+    let read_section = |info: &grib::SectionInfo| {
+        message.get(info.offset..info.offset + info.size).context("a section exceeds the message")
+    };
+    let mut previous_bitmap = None;
+    for (_, field) in file.iter().take(field_index) {
+        let bitmap = read_section(field.6.body)?;
+        if !matches!(bitmap.get(5), Some(&(PREVIOUS_BITMAP | NO_BITMAP))) {
+            previous_bitmap = Some(bitmap);
+        }
+    }
     let (_, field) = file.iter().nth(field_index).context("the message lacks the field")?;
-    let decoder = grib::Grib2SubmessageDecoder::from(field)?;
+    let mut bitmap = read_section(field.6.body)?;
+    if bitmap.get(5) == Some(&PREVIOUS_BITMAP) {
+        bitmap = previous_bitmap.context("the bitmap indicator is 254, but no bitmap precedes")?;
+    }
+    let mut representation = read_section(field.5.body)?.to_vec();
+    unscale_constant_field(&mut representation);
+    clear_original_type(&mut representation);
+    let decoder = grib::Grib2SubmessageDecoder::new(
+        field.grid_def().num_points() as usize,
+        representation,
+        bitmap.to_vec(),
+        read_section(field.7.body)?.to_vec(),
+    )?;
     let values: Vec<f32> = decoder.dispatch()?.collect();
     Ok(bytemuck::cast_slice(&values).to_vec())
+}
+
+/// The type of the original values (code table 5.1) does not affect the unpacking, but the decoder
+/// accepts only 0, for floats. `section` is the data representation section.
+fn clear_original_type(section: &mut [u8]) {
+    if matches!(section.get(9..11), Some([0, 0 | 2 | 3 | 40..=42])) && section.len() > 20 {
+        section[20] = 0;
+    }
 }
 
 /// ecCodes stores a constant field's value unscaled, but the decoder would apply the decimal scale
@@ -76,6 +103,10 @@ impl ParquetColumn {
             ElementType::Float64 => self.read_values::<DoubleType>(pages, count, f64::from),
             other => bail!("{other:?} is no physical type"),
         }?;
+        // The conversion has rounded a large integer, and a column with nulls stays a float.
+        if matches!(self.stored, ElementType::Int64 | ElementType::Uint64) {
+            check_integers(values.iter())?;
+        }
         let mut decoded = vec![0; decoded_size];
         self.decoded.encode_values(&values, &mut decoded)?;
         Ok(decoded)

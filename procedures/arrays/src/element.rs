@@ -191,7 +191,7 @@ fn round_to_half(value: f64) -> f64 {
     f16::from_f64((value / unit).round_ties_even() * unit).to_f64()
 }
 
-fn check_integers<'a>(mut values: impl Iterator<Item = &'a f64>) -> Result<()> {
+pub fn check_integers<'a>(mut values: impl Iterator<Item = &'a f64>) -> Result<()> {
     if let Some(value) = values.find(|value| value.abs() >= MAX_EXACT_INTEGER) {
         bail!("the integer {value} is too large: magnitudes must be below 2^53");
     }

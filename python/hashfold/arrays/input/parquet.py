@@ -9,7 +9,7 @@ import numpy as np
 import xarray as xr
 
 from hashfold.arrays.array import LazyArray, convert_to_lazy
-from hashfold.arrays.expressions.nodes import Source
+from hashfold.arrays.expressions.nodes import MAX_EXACT_INTEGER, Source
 from hashfold.arrays.expressions.storage import Chunk, Encoding, StoredArray, StoredFile
 from hashfold.arrays.input.foreign import import_reader
 from hashfold.arrays.input.versions import open_version, read_version
@@ -60,7 +60,7 @@ def verify_checksums(file: StoredFile, reader: Any, name: str, index: int, offse
 def read_column(file: StoredFile, name: str, index: int, group_index: int) -> Any:
     with open_version(file) as stream:
         reader = create_reader(file, stream)
-        return reader.reader.read_row_group(group_index, [index])[name].to_numpy()
+        return load_column(file, name, reader.reader.read_row_group(group_index, [index])[name])
 
 
 def has_nulls(reader: Any, index: int, columns: list[Any]) -> bool:
@@ -70,11 +70,19 @@ def has_nulls(reader: Any, index: int, columns: list[Any]) -> bool:
     return bool(reader.reader.read_all([index])[0].null_count)
 
 
-def load_column(column: Any, types: Any) -> Any:
-    """`to_numpy` of a dictionary array would give a null the value of one of its categories."""
+def load_column(file: StoredFile, name: str, column: Any) -> Any:
+    types = import_reader("pyarrow.types", file, "parquet")
+    # `to_numpy` of a dictionary array would give a null the value of one of its categories.
     if types.is_dictionary(column.type):
         column = column.cast(column.type.value_type)
-    return column.to_numpy()
+    values = column.to_numpy()
+    is_converted = types.is_integer(column.type) and values.dtype.kind == "f"
+    if is_converted and (np.abs(values) >= MAX_EXACT_INTEGER).any():
+        raise UnsupportedFormatError(
+            f"{name} in {file.path} has nulls, so the magnitudes of its integers must be below "
+            "2^53; fill the nulls, or pass drop_variables"
+        )
+    return values
 
 
 def index_column(file: StoredFile, reader: Any, name: str, dtype: np.dtype[Any]) -> Any:
@@ -147,7 +155,7 @@ def open_parquet(file: StoredFile, options: Mapping[str, Any]) -> xr.Dataset:
                 variables[field.name] = (DIMENSION, index_column(file, reader, field.name, dtype))
             else:
                 column = reader.read([field.name])[field.name]
-                coordinates[field.name] = (DIMENSION, load_column(column, types))
+                coordinates[field.name] = (DIMENSION, load_column(file, field.name, column))
         indexes = list_range_indexes(reader.schema_arrow, reader.metadata.num_rows)
     for name, labels in indexes.items():
         if name not in dropped and labels is not None:

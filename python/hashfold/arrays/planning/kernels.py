@@ -7,7 +7,7 @@ from hashfold.errors import UnsupportedOperationError
 from hashfold.graph import Graph, Node
 
 # A test compares this with the bundled module, so the kernels cannot change unnoticed.
-KERNELS_HASH = "1b41540f82d4451099b4cf10ec0aacb0ca7c65f22edca71cea84d85493f25d53"
+KERNELS_HASH = "e997e8b1f7ff4efeedaefaf993185d0245b4d03d34d3deca5526c472b5acaf2b"
 # By the hash of earlier kernels, a commit whose package writes their programs.
 EARLIER_COMMITS = {
     "51d73e59f38b12f8238b47a6f1f7f46ce9f83fc5f662dc2ad3e506c834e29259": "e766293",
