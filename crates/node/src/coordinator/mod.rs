@@ -27,7 +27,7 @@ mod thunk_samples;
 
 pub(crate) use driver::{RunDriver, RunGoal};
 pub(crate) use lazy_limits::ThunkLimits;
-pub(crate) use nested::{Evaluated, NestedRequest, ThunkCache};
+pub(crate) use nested::{Evaluated, NestedRequest, PreparedRun, ThunkCache};
 pub(crate) use partitions::{PartitionFailure, PendingManifest};
 pub(crate) use sampling::ABANDONMENT_CHECK_INTERVAL;
 pub(crate) use takeover::Takeover;

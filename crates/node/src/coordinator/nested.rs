@@ -4,11 +4,13 @@ use super::lazy_limits::LimitsTable;
 use super::{Coordinator, RunDriver, RunGoal, ThunkLimits};
 use crate::rpc::awaits::UnregisterAwaits;
 use crate::rpc::{CALL_TIMEOUT, ReportSpending, StopSteps};
-use crate::services::{GraphReservation, Hold, QUEUED_APPLICATION_BYTES, STEP_STATE_BYTES};
+use crate::services::{
+    AwaitReservation, GraphReservation, Hold, QUEUED_APPLICATION_BYTES, STEP_STATE_BYTES,
+};
 use crate::types::Stop;
 use futures::future::join_all;
 use hashfold_model::{
-    Edge, Graph, GraphBuilder, Hash, Limits, Location, Map, NodeIndex, NodeList, Outcome,
+    Edge, Graph, GraphBuilder, Hash, Limits, Location, Map, NodeIndex, NodeList, Outcome, Set,
     StepIndex, StepRecord, Thunk,
 };
 use hashfold_replication::TransferMeter;
@@ -80,6 +82,43 @@ pub(crate) struct Evaluated {
     pub checked_outcomes: Vec<(Hash, Outcome)>,
     /// Keeps the values live.
     pub hold: Option<Hold>,
+}
+
+/// A nested run that knows its objects and records, and has assigned no step.
+pub(crate) struct PreparedRun {
+    progress: Progress,
+    graph_memory: GraphReservation,
+    memory: AwaitReservation,
+}
+
+impl PreparedRun {
+    /// Whether one of the awaited thunks demands another.
+    pub fn has_inputs(&self) -> bool {
+        let has_demand =
+            |step: &StepIndex| self.progress.graph().iterate_demands(*step).count() > 0;
+        self.progress.outputs().iter().any(has_demand)
+    }
+
+    /// The computation hashes of the steps that the run would execute or check.
+    pub fn list_unfinished_steps(&self, cache: &ThunkCache) -> Vec<Hash> {
+        let progress = &self.progress;
+        let steps = progress.demanded_steps().iter().rev().copied();
+        let get_hash = |step: StepIndex| progress.hashes()[step as usize];
+        if progress.context().executes_twice {
+            let outcomes = cache.checked_outcomes.lock();
+            return steps.map(get_hash).filter(|hash| !outcomes.contains_key(hash)).collect();
+        }
+        let mut needed_steps = Set::from_iter(progress.outputs().iter().copied());
+        let is_unfinished = |step: &StepIndex| {
+            let is_unfinished = needed_steps.contains(step)
+                && matches!(progress.get_resolution(*step), StepResolution::Pending);
+            if is_unfinished {
+                needed_steps.extend(progress.graph().iterate_demands(*step));
+            }
+            is_unfinished
+        };
+        steps.filter(is_unfinished).map(get_hash).collect()
+    }
 }
 
 impl Coordinator {
@@ -228,33 +267,46 @@ impl Coordinator {
         entry.map_or(payer.owner, |entry| entry.coordinator)
     }
 
-    pub(crate) async fn evaluate_thunks(&self, request: NestedRequest) -> Result<Evaluated, Stop> {
-        let (thunks, graph_memory) = self.load_reserved_closure(&request).await?;
+    pub(crate) async fn prepare_run(
+        &self,
+        request: &NestedRequest,
+    ) -> Result<Box<PreparedRun>, Stop> {
+        let (thunks, graph_memory) = self.load_reserved_closure(request).await?;
         let queue_bytes = QUEUED_APPLICATION_BYTES * thunks.len() as u64;
         let remote_count = thunks.len().min(self.get_view().members().len().saturating_sub(1));
         let size_bytes = RUN_STATE_BYTES
             + REMOTE_RUN_BYTES * remote_count as u64
             + graph_memory.size_bytes
             + queue_bytes;
-        let mut memory =
-            self.reserve_await(&request.context, request.limits.inherited, size_bytes)?;
-        let described_limits = self.load_described_limits(&request, &thunks).await?;
+        let memory = self.reserve_await(&request.context, request.limits.inherited, size_bytes)?;
+        let described_limits = self.load_described_limits(request, &thunks).await?;
         let get_limits =
             |hash: &Hash| *described_limits.get(hash).unwrap_or(&request.limits.inherited);
         let (graph, hashes, outputs) = build_graph(&request.thunks, &thunks, get_limits);
         drop(thunks);
         let (graph, hashes) = (Arc::new(graph), Arc::new(hashes));
         let mut progress =
-            self.create_progress(graph.clone(), hashes.clone(), outputs, request.context.clone());
+            self.create_progress(graph.clone(), hashes, outputs, request.context.clone());
         progress.set_argument_outputs(request.are_arguments);
         if let Some(node) = request.preferred_worker {
             progress.prefer_worker(progress.outputs()[0], node);
         }
         let loading = self.load_records(&mut progress, |_| true);
         let (locations, ()) =
-            tokio::join!(biased; self.locate_graph_objects(&graph, &request), loading);
+            tokio::join!(biased; self.locate_graph_objects(&graph, request), loading);
         (0..).zip(locations?).for_each(|(index, location)| progress.set_object(index, location));
         self.repeat_recorded_failures(&mut progress).await;
+        Ok(Box::new(PreparedRun { progress, graph_memory, memory }))
+    }
+
+    pub(crate) async fn evaluate_thunks(
+        &self,
+        request: NestedRequest,
+        run: Box<PreparedRun>,
+    ) -> Result<Evaluated, Stop> {
+        let PreparedRun { mut progress, graph_memory: _graph_memory, mut memory } = *run;
+        progress.set_registered_awaits(request.context.registered_awaits.clone());
+        let hashes = progress.hashes().clone();
 
         // These edges let a later fault of a thunk reach the steps that used its outcome.
         let edge = StepRecord { parents: vec![request.parent_key], ..StepRecord::default() };
@@ -315,7 +367,7 @@ impl Coordinator {
             let workers = driver.progress.iterate_worker_totals().map(|(node, _)| node);
             self.transport.multicast(&NodeList::from_iter(workers), StopSteps(driver.id));
         }
-        memory.set_size(HELD_RUN_BYTES + queue_bytes);
+        memory.set_size(HELD_RUN_BYTES + QUEUED_APPLICATION_BYTES * hashes.len() as u64);
         let result = result.map(|evaluated| {
             let hold = Hold::from_iter([driver.into_hold(), memory.into()]);
             Evaluated { hold: Some(hold), ..evaluated }

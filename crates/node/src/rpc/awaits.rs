@@ -28,6 +28,27 @@ pub enum AwaitStatus {
     Cyclic,
 }
 
+/// Registers the sender's evaluation with the steps that it will execute, unless others have some.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct RegisterSteps {
+    pub evaluation: RegisterAwait,
+    /// Only the evaluations with the same scope share steps.
+    pub scope: u64,
+    /// The prefixes of their computation hashes.
+    pub steps: Vec<u64>,
+    /// Whether the registry waits for those others to end before it replies.
+    pub may_wait: bool,
+}
+define_rpc!(RegisterSteps, 455, StepsStatus);
+
+#[derive(Serialize, Deserialize)]
+pub struct StepsStatus {
+    /// `None` once they are registered. Otherwise, the steps that no ended evaluation had.
+    pub remaining_steps: Option<Vec<u64>>,
+    /// Of the steps that ended evaluations had.
+    pub checked_outcomes: Vec<(Hash, Outcome)>,
+}
+
 /// If it is lost, the registry learns of the end from [`FindEndedAwaits`].
 #[derive(Serialize, Deserialize)]
 pub struct EndAwait {

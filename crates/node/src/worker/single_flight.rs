@@ -1,22 +1,30 @@
-//! Lets the steps of a job that await the same thunks wait for one evaluation of them, whatever their
-//! nodes and depths.
+//! Lets the steps of a job that await the same thunks, or thunks with the same unfinished inputs, wait
+//! for one evaluation of them, whatever their nodes and depths.
 //!
 //! A waiter evaluates the thunks too, since it needs its own record edges, and then finds memo hits.
 //! So a wait only saves work, and any failure ends it.
 
 use super::Worker;
-use crate::coordinator::{Evaluated, NestedRequest};
+use crate::coordinator::{Evaluated, NestedRequest, PreparedRun};
 use crate::rpc::CALL_TIMEOUT;
-use crate::rpc::awaits::{AwaitStatus, CheckedOutcomes, EndAwait, RegisterAwait};
+use crate::rpc::awaits::{
+    AwaitStatus, CheckedOutcomes, EndAwait, RegisterAwait, RegisterSteps, StepsStatus,
+};
 use crate::types::Stop;
 use hashfold_model::{Hash, Kind, Map, NodeIndex, Set, wire};
-use hashfold_scheduler::RegisteredAwait;
+use hashfold_scheduler::{RegisteredAwait, RunContext};
+use hashfold_transport::Rpc;
 use parking_lot::Mutex;
-use std::collections::hash_map::Entry;
+use serde::Serialize;
+use std::{collections::hash_map::Entry, sync::Arc};
 use tokio_util::sync::CancellationToken;
 
 /// Bounds a message that each waiter gets. A waiter repeats the checks that it lacks.
 const MAX_SHARED_OUTCOME_COUNT: usize = 4096;
+/// Bounds a message. A larger run registers its lowest hashes, so all runs choose the same sample.
+const MAX_REGISTERED_STEP_COUNT: usize = 1 << 16;
+/// A waiter for steps reads their records again after 1, 2, 4, and at most this many calls.
+const MAX_WAITING_CALL_COUNT: u32 = 16;
 
 /// The await's key, that of the enclosing one, and the depth. Such awaits cannot enclose one another,
 /// so only the first on a node contacts the registry.
@@ -64,8 +72,11 @@ impl Drop for LocalRegistration<'_> {
 /// Tells the registry when an evaluation ends, also if it is cancelled before the registry's reply.
 struct Registration<'a> {
     worker: &'a Worker,
-    /// `None` once it has replied that it has another evaluation.
-    registry: Option<NodeIndex>,
+    registry: NodeIndex,
+    /// The number of registries that the enclosing evaluations used before this one.
+    earlier_count: usize,
+    /// The registry has replied that it has another evaluation under the key.
+    is_refused: bool,
     request: RegisterAwait,
     checked_outcomes: CheckedOutcomes,
 }
@@ -74,24 +85,49 @@ impl Drop for Registration<'_> {
     fn drop(&mut self) {
         let RegisterAwait { key, serial, .. } = self.request;
         self.worker.evaluations.serials.lock().remove(&serial);
-        if let Some(registry) = self.registry.filter(|_| !self.worker.tasks.is_shut_down()) {
+        if !self.is_refused && !self.worker.tasks.is_shut_down() {
             let checked_outcomes = self.checked_outcomes.clone();
-            self.worker.transport.send(registry, EndAwait { key, serial, checked_outcomes });
+            self.worker.transport.send(self.registry, EndAwait { key, serial, checked_outcomes });
         }
+    }
+}
+
+impl Registration<'_> {
+    /// Makes it the innermost registered evaluation of `request`, and of the awaits of its steps.
+    fn enclose_request(&self, request: &mut NestedRequest) {
+        let ancestors = &mut request.context.registered_awaits;
+        ancestors.truncate(self.earlier_count);
+        ancestors.push(RegisteredAwait { registry: self.registry, key: self.request.key });
+    }
+
+    /// Returns `None` unless the registry is up and answers.
+    async fn call_registry<R: Rpc>(&self, request: R) -> Option<R::Reply> {
+        let worker = self.worker;
+        let call = worker.transport.call(self.registry, request, CALL_TIMEOUT);
+        worker.control.run_while_up(self.registry, call).await?.ok()
+    }
+
+    /// Returns [`StepsStatus::remaining_steps`], or `None` without a reply.
+    async fn register_steps(
+        &self,
+        request: &NestedRequest,
+        steps: Vec<u64>,
+        may_wait: bool,
+    ) -> Option<Option<Vec<u64>>> {
+        let scope = hash_scope(&request.context, self.earlier_count).get_prefix();
+        let message = RegisterSteps { evaluation: self.request, scope, steps, may_wait };
+        let StepsStatus { remaining_steps, checked_outcomes } = self.call_registry(message).await?;
+        request.cache.checked_outcomes.lock().extend(checked_outcomes);
+        Some(remaining_steps)
     }
 }
 
 /// Runs that differ in these fields get different slots, accept different checks, or end at
 /// different times.
-fn compute_await_key(NestedRequest { context, thunks, are_arguments, .. }: &NestedRequest) -> Hash {
-    let flags = [
-        context.is_check,
-        context.is_background,
-        context.is_arbitration,
-        context.executes_twice,
-        *are_arguments,
-    ];
-    Kind::Blob.hash_bytes(&wire::encode(&(context.job, flags, context.suspects.len(), thunks)))
+fn hash_scope(context: &RunContext, suffix: impl Serialize) -> Hash {
+    let flags =
+        [context.is_check, context.is_background, context.is_arbitration, context.executes_twice];
+    Kind::Blob.hash_bytes(&wire::encode(&(context.job, flags, context.suspects.len(), suffix)))
 }
 
 impl Worker {
@@ -101,9 +137,11 @@ impl Worker {
     ) -> Result<Evaluated, Stop> {
         // No other evaluation may wait for one whose checks wait for idle slots.
         if request.resampling_purpose.is_some() {
-            return Box::pin(self.coordinator.evaluate_thunks(request)).await;
+            let run = Box::pin(self.coordinator.prepare_run(&request)).await?;
+            return Box::pin(self.coordinator.evaluate_thunks(request, run)).await;
         }
-        let (key, depth) = (compute_await_key(&request), request.context.depth);
+        let key = hash_scope(&request.context, (request.are_arguments, &request.thunks));
+        let depth = request.context.depth;
         let parent_key = request.context.registered_awaits.last().map(|parent| parent.key);
         let local_registration = self.evaluations.register_or_wait((key, parent_key, depth)).await;
         // Described steps may be millions, and each node repeats their awaits at most once.
@@ -111,24 +149,74 @@ impl Worker {
             true => self.register_or_wait(key, &mut request).await,
             false => None,
         };
-        // Each future around this large one would otherwise have room for a copy of it.
-        let mut evaluated = Box::pin(self.coordinator.evaluate_thunks(request)).await?;
-        let outcomes = std::mem::take(&mut evaluated.checked_outcomes);
-        if let Some(mut registration) = registration
-            && outcomes.len() <= MAX_SHARED_OUTCOME_COUNT
-        {
-            registration.checked_outcomes = outcomes.into();
+        // Each future around these large ones would otherwise have room for a copy of them.
+        let (run, step_registration) = Box::pin(self.prepare_exclusive_run(&mut request)).await?;
+        let mut evaluated = Box::pin(self.coordinator.evaluate_thunks(request, run)).await?;
+        let outcomes = Arc::new(std::mem::take(&mut evaluated.checked_outcomes));
+        if outcomes.len() <= MAX_SHARED_OUTCOME_COUNT {
+            for registration in [step_registration, registration].iter_mut().flatten() {
+                registration.checked_outcomes = outcomes.clone();
+            }
         }
         Ok(evaluated)
     }
 
-    /// Registers the evaluation of `request` in its job's registry, or waits for the one that it has.
-    async fn register_or_wait(
+    /// Prepares the run of `request` once no other evaluation has one of its unfinished steps. It keeps
+    /// only those steps' hash prefixes while it waits.
+    async fn prepare_exclusive_run(
         &self,
-        key: Hash,
         request: &mut NestedRequest,
+    ) -> Result<(Box<PreparedRun>, Option<Registration<'_>>), Stop> {
+        let ancestors = request.context.registered_awaits.clone();
+        let (mut earlier_registration, mut call_count) = (None, 1);
+        loop {
+            let run = self.coordinator.prepare_run(request).await?;
+            request.context.registered_awaits.clone_from(&ancestors);
+            // The awaits of thunks without inputs may be millions, and need no call.
+            let hashes = run.has_inputs().then(|| run.list_unfinished_steps(&request.cache));
+            let mut steps = Vec::from_iter(hashes.into_iter().flatten().map(|h| h.get_prefix()));
+            if steps.is_empty() {
+                return Ok((run, None));
+            }
+            steps.sort_unstable();
+            steps.truncate(MAX_REGISTERED_STEP_COUNT);
+            let registration =
+                earlier_registration.take().or_else(|| self.create_registration(None, request));
+            let Some(registration) = registration else { return Ok((run, None)) };
+            // A wait for memory may have unregistered the steps, so each preparation ends with this call.
+            let mut steps = match registration.register_steps(request, steps, false).await {
+                Some(Some(remaining_steps)) => remaining_steps,
+                Some(None) => {
+                    registration.enclose_request(request);
+                    return Ok((run, Some(registration)));
+                }
+                None => return Ok((run, None)),
+            };
+            drop(run);
+            tracing::trace!(target: "mechanism", "shared await");
+            // The other evaluations may outlast the shared steps, which only their records show.
+            for _ in 0..call_count {
+                match registration.register_steps(request, steps, true).await {
+                    Some(Some(remaining_steps)) => steps = remaining_steps,
+                    Some(None) => {
+                        registration.enclose_request(request);
+                        earlier_registration = Some(registration);
+                        break;
+                    }
+                    None => break,
+                }
+            }
+            call_count = MAX_WAITING_CALL_COUNT.min(2 * call_count);
+        }
+    }
+
+    /// Selects the job's registry. Without `await_key`, the registration has a unique key.
+    fn create_registration(
+        &self,
+        await_key: Option<Hash>,
+        request: &NestedRequest,
     ) -> Option<Registration<'_>> {
-        let (view, ancestors) = (self.get_view(), &mut request.context.registered_awaits);
+        let (view, ancestors) = (self.get_view(), &request.context.registered_awaits);
         let parent = ancestors.last().filter(|parent| self.is_reachable(&view, parent.registry));
         let select_registry = || {
             let position = Kind::Blob.hash_bytes(&request.context.job.0).get_prefix();
@@ -137,20 +225,31 @@ impl Worker {
         let registry = parent.map(|parent| parent.registry).or_else(select_registry)?;
         // Each change of the registry gives new keys, so no cycle of waits spans two registries.
         let earlier_count = ancestors.len() - usize::from(parent.is_some());
-        let key = Kind::Blob.hash_bytes(&wire::encode(&(key, earlier_count)));
         let (parent_key, serial) = (parent.map(|parent| parent.key), self.create_serial());
+        let identity = await_key.ok_or((self.index, serial));
+        let key = Kind::Blob.hash_bytes(&wire::encode(&(identity, earlier_count)));
         self.evaluations.serials.lock().insert(serial);
-        let mut registration = Registration {
+        Some(Registration {
             worker: self,
-            registry: Some(registry),
+            registry,
+            earlier_count,
+            is_refused: false,
             request: RegisterAwait { key, parent_key, serial },
             checked_outcomes: CheckedOutcomes::default(),
-        };
+        })
+    }
+
+    /// Registers the evaluation of `request` in its job's registry, or waits for the one that it has.
+    async fn register_or_wait(
+        &self,
+        key: Hash,
+        request: &mut NestedRequest,
+    ) -> Option<Registration<'_>> {
+        let mut registration = self.create_registration(Some(key), request)?;
         loop {
-            match self.transport.call(registry, registration.request, CALL_TIMEOUT).await.ok()? {
+            match registration.call_registry(registration.request).await? {
                 AwaitStatus::Registered => {
-                    ancestors.truncate(earlier_count);
-                    ancestors.push(RegisteredAwait { registry, key });
+                    registration.enclose_request(request);
                     return Some(registration);
                 }
                 AwaitStatus::Running => continue,
@@ -160,7 +259,7 @@ impl Worker {
                 }
                 AwaitStatus::Cyclic => {}
             }
-            registration.registry = None;
+            registration.is_refused = true;
             return None;
         }
     }

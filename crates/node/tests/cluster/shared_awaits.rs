@@ -1,9 +1,10 @@
 //! A thunk that paths of different lengths reach is evaluated once, and work ends with its job.
 
 use crate::harness::{Cluster, TENANT, create_step, get_error, parse_graph};
+use hashfold_model::Kind;
 use hashfold_node::{AnswerStatus, JobOptions, NodeOptions};
 use serde_json::{Value, json};
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 use tokio::time::sleep;
 
 const LEVEL_COUNT: usize = 40;
@@ -11,6 +12,7 @@ const LEVEL_COUNT: usize = 40;
 const MAX_EXECUTIONS_PER_LEVEL: u64 = 8;
 const END_RUN_METHOD: u16 = 403;
 const END_AWAIT_METHOD: u16 = 451;
+const RANDOM_STEP_COUNT: usize = 400;
 
 async fn start_cluster() -> Cluster {
     Cluster::start_with_options(5, |options: &mut NodeOptions| options.check_rate = 0.0).await
@@ -32,6 +34,42 @@ async fn create_levels(cluster: &mut Cluster, command: &str) -> Vec<Value> {
     lines
 }
 
+/// Each step reads three of the 30 before it, except that every fifth one awaits one of those.
+async fn create_random_graph(cluster: &mut Cluster) -> Vec<Value> {
+    let mut lines =
+        vec![cluster.upload_module("toolbox").await, cluster.upload_module("recursion").await];
+    for index in 0..RANDOM_STEP_COUNT {
+        let select_input = |edge: u8| {
+            let hash = Kind::Blob.hash_bytes(format!("{index} {edge}").as_bytes());
+            format!("step-{}", index - 1 - hash.select_range(index.min(30)))
+        };
+        let inputs = BTreeSet::from_iter((0..3).filter(|_| index > 0).map(select_input));
+        let mut step = match index % 5 {
+            4 => json!({"procedure": "recursion", "args": ["try"], "thunks": [select_input(0)]}),
+            _ => json!({"procedure": "toolbox", "args": ["checksum"], "inputs": inputs}),
+        };
+        (step["name"], step["salt"]) = (json!(format!("step-{index}")), json!(index.to_string()));
+        lines.push(step);
+    }
+    lines
+}
+
+/// 30 steps await different thunks, which all read one step that runs `command`.
+async fn create_shared_input(cluster: &mut Cluster, command: &str) -> Vec<Value> {
+    let mut lines = vec![
+        cluster.upload_module("toolbox").await,
+        cluster.upload_module("recursion").await,
+        create_step("shared", "toolbox", command, &[]),
+    ];
+    for index in 0..30 {
+        let name = format!("sum-{index}");
+        lines.push(create_step(&name, "toolbox", &format!("sum {index}"), &["shared"]));
+        lines.push(json!({"name": format!("await-{index}"), "procedure": "recursion",
+                          "args": ["try"], "thunks": [name]}));
+    }
+    lines
+}
+
 fn count_executions(cluster: &Cluster) -> u64 {
     cluster.sum_loads(|load| load.execution_count)
 }
@@ -48,6 +86,83 @@ async fn job_and_verification_evaluate_a_thunk_once_for_all_its_depths() {
     assert!(matches!(answer.status, AnswerStatus::Ok(_)), "{answer:?}");
     let check_count = count_executions(&cluster) - job_count;
     assert!((2 * LEVEL_COUNT as u64..=max_count).contains(&check_count), "{check_count} checks");
+}
+
+#[tokio::test(start_paused = true)]
+async fn different_thunks_share_one_execution_of_their_input() {
+    let mut cluster = start_cluster().await;
+    let lines = create_shared_input(&mut cluster, "spin 100000000 echo 1").await;
+    let report = cluster.run_checked(&lines).await;
+    assert_eq!(report.status.totals.price, cluster.compute_price(&lines));
+    // An awaiting step is replayed once.
+    assert_eq!(count_executions(&cluster), 1 + 3 * 30);
+}
+
+#[tokio::test(start_paused = true)]
+async fn aborted_input_of_different_thunks_ends_all_their_awaits() {
+    let mut cluster = start_cluster().await;
+    let mut lines = create_shared_input(&mut cluster, "spin forever").await;
+    lines[2]["limits"] = json!({"fuel": 1_000_000});
+    let report = cluster.run_lines(&lines).await;
+    assert!((0..30).all(|index| get_error(&report, index).contains("fuel")), "{report:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn awaits_of_a_random_graph_do_not_repeat_their_shared_inputs() {
+    for (execute_twice, max_executions_per_step) in [(false, 3), (true, 8)] {
+        let mut cluster = start_cluster().await;
+        let lines = create_random_graph(&mut cluster).await;
+        let options = JobOptions { execute_twice, ..JobOptions::default() };
+        let job = cluster.submit_graph(&parse_graph(&lines), options).await;
+        let report = cluster.wait_for_report(job).await;
+        cluster.assert_answers(&lines, &report);
+        assert_eq!(report.status.totals.price, cluster.compute_price(&lines));
+        let count = count_executions(&cluster) as usize;
+        assert!(count <= max_executions_per_step * RANDOM_STEP_COUNT, "{execute_twice}: {count}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn awaits_of_a_random_graph_survive_the_crash_of_any_node() {
+    for node in 0..5 {
+        let mut cluster = start_cluster().await;
+        let lines = create_random_graph(&mut cluster).await;
+        let job = cluster.submit_graph(&parse_graph(&lines), JobOptions::default()).await;
+        while count_executions(&cluster) < RANDOM_STEP_COUNT as u64 {
+            sleep(Duration::from_millis(1)).await;
+        }
+        cluster.crash_node(node);
+        cluster.assert_answers(&lines, &cluster.wait_for_report(job).await);
+    }
+}
+
+/// The node still answers one other follower, which is the registry of some of the jobs.
+#[tokio::test(start_paused = true)]
+async fn awaits_do_not_wait_for_a_node_that_is_marked_down() {
+    /// In simulated time. After this long, the node would give up its silent runs anyway.
+    const SILENCE_TIMEOUT: Duration = Duration::from_secs(20);
+    const JOB_COUNT: usize = 10;
+    let mut cluster = start_cluster().await;
+    sleep(Duration::from_secs(5)).await;
+    let leader = cluster.get_gateway().control().get_status().leader.unwrap();
+    let followers = Vec::from_iter((1..5).filter(|node| *node != leader));
+    let (isolated_node, peer) = (followers[0], followers[1]);
+    let (mut lines, mut jobs) = (create_levels(&mut cluster, "echo 1").await, Vec::new());
+    lines.truncate(2 + 2 * 12);
+    for index in 0..JOB_COUNT {
+        lines[2] = create_step("sum-0", "toolbox", &format!("spin 100000000 echo {index}"), &[]);
+        jobs.push(cluster.submit_graph(&parse_graph(&lines), JobOptions::default()).await);
+    }
+    while count_executions(&cluster) < 12 * JOB_COUNT as u64 {
+        sleep(Duration::from_millis(1)).await;
+    }
+    let is_cut = |node: &u32| ![isolated_node, peer].contains(node);
+    cluster.network.partition(&[isolated_node], &Vec::from_iter((0..5).filter(is_cut)));
+    let start_time = tokio::time::Instant::now();
+    for job in jobs {
+        cluster.wait_for_report(job).await;
+    }
+    assert!(start_time.elapsed() < SILENCE_TIMEOUT, "{:?}", start_time.elapsed());
 }
 
 #[tokio::test(start_paused = true)]

@@ -35,7 +35,7 @@ pub use takeover::{AdoptedWorker, PartitionLayout};
 pub use verification::CheckPurpose;
 pub(crate) use verification::Sampling;
 
-use crate::{PlacementPolicy, RunContext, Topology, WorkerStatus};
+use crate::{PlacementPolicy, RegisteredAwait, RunContext, Topology, WorkerStatus};
 use billing::Billing;
 use boundary::Boundary;
 use dependencies::Dependencies;
@@ -98,6 +98,11 @@ impl Progress {
 
     pub fn context(&self) -> &RunContext {
         &self.dependencies.context
+    }
+
+    /// Call it before the first assignment, which carries the context.
+    pub fn set_registered_awaits(&mut self, registered_awaits: Vec<RegisteredAwait>) {
+        self.dependencies.context.registered_awaits = registered_awaits;
     }
 
     pub fn outputs(&self) -> &[StepIndex] {
