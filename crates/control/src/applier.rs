@@ -21,10 +21,12 @@ pub enum TaskResult {
 }
 
 /// Completes the table if necessary, and then runs `task`. Retries until the disk permits both.
+/// It never returns after an undecodable entry, which can be neither applied nor skipped.
 pub async fn run_task(shared: Arc<Shared>, state: State, task: Option<StateTask>) -> TaskResult {
     loop {
         match attempt_task(&shared, &state, task.as_ref()).await {
             Ok(result) => return result,
+            Err(_) if shared.decoding_error.initialized() => std::future::pending().await,
             Err(error) => tracing::warn!(%error, "cannot update the control table; retrying"),
         }
         tokio::time::sleep(RETRY_INTERVAL).await;
@@ -103,9 +105,44 @@ pub fn apply_entries(
             Err(ApplyError::Storage(error)) => Err(error),
         })?;
         results.extend(decoded.map_err(|error| {
-            ControlError::Storage(format!("entry {}: {error}", entry.position.index))
+            let index = entry.position.index;
+            let error = ControlError::Storage(format!(
+                "this release cannot decode the committed entry {index}: {error}"
+            ));
+            shared.decoding_error.set(error.clone()).ok();
+            error
         })?);
     }
     *capture_slot = captured.and_then(|c| c.add_batch(previous_index, &state, rows.into_inner()));
     Ok((state, results))
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::driver::Input;
+    use crate::{Bootstrap, Control, ControlOptions, MemoryPermit, NodeDescriptor, hash_token};
+    use hashfold_store::SimulatedDisk;
+    use hashfold_transport::{Tasks, simulated::SimulatedNetwork};
+    use std::{sync::Arc, time::Duration};
+
+    #[tokio::test(start_paused = true)]
+    async fn undecodable_entry_is_reported_as_fatal() {
+        let descriptor = NodeDescriptor {
+            address: "node:1".into(),
+            endpoint: String::new(),
+            slot_count: 1,
+            failure_domain: String::new(),
+        };
+        let bootstrap = Bootstrap { tenant_name: "test".into(), admin_token_hash: hash_token("t") };
+        let (peers, permit) = ([(0, "node:1".into())].into(), Arc::new(MemoryPermit::default()));
+        let options = ControlOptions::new(descriptor, peers, Some(bootstrap), 1, permit);
+        let (tasks, network) = (Tasks::simulated(), SimulatedNetwork::new(1));
+        let (disk, transport) = (Arc::new(SimulatedDisk::new(1)), network.attach(0, &tasks));
+        let control = Control::start(options, disk, transport, tasks).await.unwrap();
+        control.wait_until_ready().await;
+        let (reply, _result) = tokio::sync::oneshot::channel();
+        assert!(control.inputs.send(Input::Proposal(vec![250; 4].into(), reply)).await.is_ok());
+        let waiting = tokio::time::timeout(Duration::from_secs(60), control.wait_for_fatal_error());
+        assert!(waiting.await.unwrap().to_string().contains("cannot decode the committed entry"));
+    }
 }

@@ -246,6 +246,11 @@ impl Control {
         Ok(result.ok_or(ControlError::Unavailable)??)
     }
 
+    /// Returns once this node can apply no further entry, so that its process must end.
+    pub async fn wait_for_fatal_error(&self) -> ControlError {
+        self.shared.decoding_error.wait().await.clone()
+    }
+
     /// While it is set, this node stops leading, and is marked down if enough others are up.
     pub fn set_cut_off(&self, is_cut_off: bool) {
         self.shared.is_cut_off.store(is_cut_off, std::sync::atomic::Ordering::Relaxed);

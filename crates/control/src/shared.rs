@@ -71,6 +71,8 @@ pub struct Shared {
     /// Tells the driver of a new ticket or a damaged table.
     pub wakeup: Arc<Notify>,
     pub lifecycle: Mutex<Lifecycle>,
+    /// Set once a committed entry cannot be decoded. No later one is applied.
+    pub decoding_error: tokio::sync::SetOnce<crate::ControlError>,
 }
 
 impl Shared {
@@ -106,6 +108,7 @@ impl Shared {
             majority_space: Mutex::default(),
             wakeup,
             lifecycle: Mutex::default(),
+            decoding_error: Default::default(),
         }
     }
 

@@ -336,6 +336,7 @@ async fn serve(configuration: &Configuration) -> Result<()> {
     tokio::select! {
         result = &mut server => return result?.context("the HTTP server failed"),
         error = backups::wait_for_unfinished_restore(&control) => return Err(error),
+        error = control.wait_for_fatal_error() => return Err(error.into()),
         () = termination => {}
     }
     tracing::info!("stopping");
