@@ -19,12 +19,10 @@ The independent tests saw these once, or found them by reading. Each needs a scr
 
 ## Hangs, refusals and costs
 
-- `hash_description` may hash up to 16 GiB on a runtime thread if at most 8,192 steps share a very long operation.
 - Under a monthly limit, a large job without a budget can be refused repeatedly while its tenant's other jobs keep paying. The refusal is retryable.
 - Local nodes that were paused for 90% of the time, or that shared a CPU with three busy processes, were not named as outliers on an overloaded machine.
 - With `execute_twice`, a job takes about 38 s instead of 15 s to fail on full disks. The cause is not isolated.
   `is_waiting_for_disk_space` counts a check's executor.
-- `full_disks.rs` never resets `step_failures`, and ignores workers that are down.
 - A tenant's limits on queued steps and unfinished jobs refuse an auditor's `eval`, `verify`, `receipt` and `export`. The timeout of
   a request's body answers 400, although a retry is safe.
 - A failed survey for the progress message of `cluster remove` ends the command.
@@ -33,11 +31,10 @@ The independent tests saw these once, or found them by reading. Each needs a scr
 - A node limited to 100 kB/s delays jobs by minutes.
 - Three unrepaired candidates of any one key block every confirmation of the placement, and a search among over 128 candidates proves
   nothing. Confirming each segment on its own would end both.
-- A release whose evaluation no other job has loads every retained description (`reassign_evaluations`).
+- A release whose evaluation no other job has loads every retained description, one at a time (`reassign_evaluations`).
 - With two of five nodes drained, the removal of a dead third is refused.
-- No budget covers a worker's queues for other coordinators' graphs, large awaits of several tenants or levels of a recursion, or
-  the descriptions that retention and reviews decode ([details](../bugs/admitted-graph-exceeds-node-memory.md)).
-- A job whose step records fit on no three nodes has no `waiting_for`.
+- No budget covers a worker's queues for other coordinators' graphs, or large awaits of several tenants or levels of a recursion
+  ([details](../bugs/admitted-graph-exceeds-node-memory.md)).
 - The client of `e766293` reports `wait` against newer nodes as `unavailable`, instead of asking for an upgrade.
 - In a user's function, `np.ndarray.take` cannot be pickled.
 - The lowest seed needs `admin-token` at every start.
@@ -57,6 +54,8 @@ fail; and churn and single cut links in clusters of over 128 nodes.
 
 ## Under churn and overload
 
+- Nodes that were starved of CPU time once [reached 1,180 MiB](../final-check.md#open) with `--memory 1GiB`. On `52d16f94`, the same 30 jobs reached 730 MiB with
+  all six nodes on eight busy cores, which took 181 s. They reached 776 MiB with two nodes on one busy core and caches of 128 MiB. The load average was 140 to 200.
 - Four independent histories under churn had 41 uncharged executions. Those that were inspected had been waived, but it was not
   verified for each that three nodes were unrepaired. The history check knows neither holders nor the end of a repair, so it accepts
   a waiver of a job's own steps after the first outage. The simulation also compares each key's holders, unless the members have changed.
@@ -80,8 +79,6 @@ Each was seen at most once, or found by reading.
 - A load with lazy graphs that was stopped early reported five unfinished jobs and two undercharges. Neither was examined.
 - With four of seven disks below half of their reserve, `eval`, `verify` and small deletions are refused too.
 - After four drains of striped data, one pending repair blocked `ok-to-stop` for 50 s.
-- `awaits-wait-for-down-node`: `remove_ended_awaits` keeps the entries of a node that answers, although the view has it down.
-- `JobSettings::from_spec` panics on settings of an unknown version, and the applier retries an undecodable entry indefinitely.
 - A recipient's delayed decline can undo a later share. A tree of borrowed entries may bypass the restriction on refs.
 - A backup's pages have no memory budget, a driver that alone cannot reach the bucket is never replaced, and `--take-over` fences before it verifies.
 - `diff --values` omits variables in memory, and reports equal values in other chunks as changed.

@@ -7,7 +7,7 @@ use axum::{extract::Request, http::header::EXPECT};
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use hashfold_client::api::ErrorCode;
-use hashfold_model::TenantId;
+use hashfold_model::{Hash, TenantId};
 use hashfold_node::Reservation;
 use hashfold_replication::StoreError;
 use http_body::{Body as _, Frame, SizeHint};
@@ -20,6 +20,8 @@ use std::{io, time::Duration};
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_JSON_BYTES: usize = 8 << 20;
+/// What a decoded item of a list takes besides its text.
+const JSON_ITEM_BYTES: usize = 64;
 
 /// Discards the rest of a refused request's body for a while. Closing the connection at once
 /// would reset it, and the client would see a failed node instead of the refusal.
@@ -127,9 +129,13 @@ impl GatewayState {
         Ok((bytes.into(), reservation))
     }
 
-    /// Ignores `Content-Type`, which curl does not set to JSON by default.
+    /// Ignores `Content-Type`, which curl does not set to JSON by default. The decoded value counts
+    /// among the request's reads until the request ends.
     pub async fn read_json<T: DeserializeOwned>(&self, tenant: TenantId, body: Body) -> Result<T> {
         let (bytes, _reservation) = self.read_body(tenant, body, MAX_JSON_BYTES).await?;
+        let item_count = bytes.iter().filter(|byte| **byte == b',').count();
+        let size_bytes = bytes.len() + JSON_ITEM_BYTES * item_count;
+        self.node.reserve_read_memory(Hash::default(), size_bytes as u64).await;
         serde_json::from_slice(&bytes).map_err(|error| {
             let message = format!("invalid JSON body: {:.400}", error.to_string());
             ApiError::new(ErrorCode::InvalidInput, message)

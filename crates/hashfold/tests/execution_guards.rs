@@ -1,6 +1,8 @@
 //! Timeouts, budgets, limits on compilation and the isolation of tenants, on node processes.
 
 mod common;
+#[path = "execution_guards/requests.rs"]
+mod requests;
 #[path = "execution_guards/tenants.rs"]
 mod tenants;
 

@@ -125,6 +125,7 @@ impl WorkerState {
             waiting_us: sum_sessions(|totals| totals.waiting_us),
             queued_us: sum_sessions(|totals| totals.queued_us),
             transferred_bytes: sum_sessions(|totals| totals.transferred_bytes),
+            has_failing_writes: current.has_failing_writes && self.assigned_count > 0,
             ..current
         }
     }

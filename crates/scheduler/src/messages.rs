@@ -539,6 +539,8 @@ pub struct WorkerStatus {
     pub running_count: u32,
     /// The worker lacks the memory for more than a window of further steps.
     pub is_full: bool,
+    /// The worker finds no three replicas for the records of its finished steps.
+    pub has_failing_writes: bool,
     pub execution_count: u64,
     /// Includes the time so far of the steps that have not ended.
     pub executing_us: u64,

@@ -192,6 +192,18 @@ pub fn read_graph_stream(stream: File) -> io::Result<Vec<u8>> {
 }
 
 impl<'a> GraphFile<'a> {
+    /// The memory for parsing `bytes` and encoding their graph. The factors are measured.
+    pub fn estimate_memory_bytes(bytes: &[u8]) -> u64 {
+        const BYTES_PER_LINE: usize = 256;
+        const BYTES_PER_STRING: usize = 28;
+        let count_bytes = |byte| memchr::memchr_iter(byte, bytes).count();
+        let line_count = count_bytes(b'\n').max(count_bytes(b'\r'));
+        // A quote inside a text follows a backslash.
+        let string_count =
+            count_bytes(b'"').saturating_sub(memchr::memmem::find_iter(bytes, b"\\\"").count()) / 2;
+        (2 * bytes.len() + BYTES_PER_LINE * line_count + BYTES_PER_STRING * string_count) as u64
+    }
+
     pub fn parse(bytes: &'a [u8]) -> Result<Self, GraphFileError> {
         let source = Source::new(bytes)?;
         let blocks = source.parse_blocks()?;

@@ -52,6 +52,12 @@ fn plan_parts(length: u64) -> PartPlan {
     PartPlan { part_bytes, concurrent_count, reserved_mib }
 }
 
+/// The parts that an upload of `length` bytes has in transit, and the one that it assembles.
+pub(super) fn estimate_buffer_bytes(length: u64) -> u64 {
+    let PartPlan { part_bytes, concurrent_count, .. } = plan_parts(length);
+    length.min(part_bytes * (concurrent_count + 1))
+}
+
 /// All parts but the last have `part_bytes` bytes, which some servers require.
 fn split_parts(
     chunks: BoxStream<'_, Result<Bytes>>,

@@ -2,6 +2,7 @@
 
 use super::conditional::ObjectContents;
 use super::lease::create_expiry_error;
+use super::multipart::estimate_buffer_bytes;
 use super::{CONCURRENT_OBJECT_COUNT, MAX_KEY_BYTES, OpenBucket, check_text};
 use crate::GatewayState;
 use crate::error::{ApiError, Result};
@@ -100,11 +101,19 @@ impl GatewayState {
         let blobs = self.locate_downloads(tenant, &hashes).await?;
         let mut sizes = vec![0; writes.len()];
         let (mut small_writes, mut large_writes) = (Vec::new(), Vec::new());
+        let (mut small_bytes, mut large_bytes) = (0, 0);
         for ((write, blob), size) in writes.iter().zip(blobs).zip(&mut sizes) {
             bucket.parse_key(&write.key)?;
             let transfer = check_write(write, blob)?;
-            let is_small = transfer.range.end - transfer.range.start <= MAX_BATCHED_BLOB_BYTES;
-            let queue = if is_small { &mut small_writes } else { &mut large_writes };
+            let length = transfer.range.end - transfer.range.start;
+            let queue = if length <= MAX_BATCHED_BLOB_BYTES {
+                small_bytes += length;
+                &mut small_writes
+            } else {
+                let chunk_bytes = CONCURRENT_CHUNK_COUNT as u64 * CHUNK_BYTES;
+                large_bytes = large_bytes.max(estimate_buffer_bytes(length) + chunk_bytes);
+                &mut large_writes
+            };
             queue.push(async move {
                 if first_error.get().is_none() {
                     match Box::pin(self.write_object(tenant, bucket, transfer)).await {
@@ -114,6 +123,9 @@ impl GatewayState {
                 }
             });
         }
+        // The large writes follow the small ones, one at a time.
+        let small_bytes = small_bytes.min(CONCURRENT_OBJECT_COUNT as u64 * MAX_BATCHED_BLOB_BYTES);
+        let _reservation = self.wait_for_buffer(tenant, small_bytes.max(large_bytes)).await;
         let small_writes = stream::iter(small_writes).buffer_unordered(CONCURRENT_OBJECT_COUNT);
         small_writes.chain(stream::iter(large_writes).buffered(1)).collect::<()>().await;
         error_cell.into_inner().map_or(Ok(sizes), Err)

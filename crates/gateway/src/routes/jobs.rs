@@ -85,6 +85,7 @@ pub struct Submission {
     /// In the encoding of `Graph::encode`, and not yet validated.
     pub description: Bytes,
     graph_file: Option<Bytes>,
+    tenant: TenantId,
     _reservation: Reservation,
 }
 
@@ -103,7 +104,8 @@ impl Submission {
                 let message = format!("unknown hash {hash}: the tenant has no such object");
                 Ok(file.find_hash_line(hash).map(|line| file.create_error(line, &message)))
             };
-            line_error = gateway.parse_graph_file(bytes, find_line).await.ok().flatten();
+            line_error =
+                gateway.parse_graph_file(self.tenant, bytes, find_line).await.ok().flatten();
         }
         let error = ApiError::from_job_error(error, subject);
         match line_error {
@@ -116,6 +118,7 @@ impl Submission {
 impl GatewayState {
     async fn parse_graph_file<T: Send + 'static>(
         &self,
+        tenant: TenantId,
         bytes: Bytes,
         convert: impl FnOnce(GraphFile<'_>) -> Result<T, GraphFileError> + Send + 'static,
     ) -> Result<T> {
@@ -123,11 +126,15 @@ impl GatewayState {
             ..=SMALL_GRAPH_FILE_BYTES => None,
             _ => self.parser_permits.clone().acquire_owned().await.ok(),
         };
+        let storage = self.node.storage.clone();
         let parse = move || {
             let _permit = permit;
-            convert(GraphFile::parse(&bytes)?)
+            let _memory = storage
+                .reserve_parser_memory(tenant, GraphFile::estimate_memory_bytes(&bytes))
+                .map_err(|error| ApiError::from_job_error(error, "the graph"))?;
+            GraphFile::parse(&bytes).and_then(convert).map_err(ApiError::from_invalid_input)
         };
-        self.run_blocking(parse).await.map_err(ApiError::from_invalid_input)
+        self.run_blocking(parse).await
     }
 
     pub(super) async fn read_submission(
@@ -162,7 +169,7 @@ impl GatewayState {
         retain: Option<Retention>,
     ) -> Result<Submission> {
         if formats.is_request_binary {
-            return Ok(Submission { description: bytes, graph_file: None, _reservation });
+            return Ok(Submission { description: bytes, graph_file: None, tenant, _reservation });
         }
         let bytes = self.resolve_ref_lines(tenant, bytes).await?;
         let retention = retain.unwrap_or_default();
@@ -172,8 +179,8 @@ impl GatewayState {
             }
             _ => Ok(Bytes::from(file.into_graph(retention)?.encode())),
         };
-        let description = self.parse_graph_file(bytes.clone(), encode_graph).await?;
-        Ok(Submission { description, graph_file: Some(bytes), _reservation })
+        let description = self.parse_graph_file(tenant, bytes.clone(), encode_graph).await?;
+        Ok(Submission { description, graph_file: Some(bytes), tenant, _reservation })
     }
 
     /// Answers an auditor from the tenant's publications. No job is created, so nothing is executed,

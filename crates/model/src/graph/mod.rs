@@ -177,16 +177,20 @@ impl Graph {
         Thunk { operation: self.get_operation(step).clone(), arguments }
     }
 
-    fn validate(&self) -> Result<(), GraphError> {
+    /// The size of the steps' encoded operations, counting a shared one for each of its steps.
+    pub fn measure_expanded_bytes(&self) -> u64 {
         let mut buffer = Vec::new();
-        let mut operation_sizes = Vec::with_capacity(self.template.operations.len());
-        for operation in &self.template.operations {
-            operation.validate_fields()?;
+        let sizes = Vec::from_iter(self.template.operations.iter().map(|operation| {
             buffer.clear();
             operation.encode_into(&mut buffer);
-            operation_sizes.push(buffer.len() as u64);
-        }
-        let (mut edge_start, mut expanded_bytes) = (0, 0);
+            buffer.len() as u64
+        }));
+        self.template.steps.iter().map(|step| sizes[step.operation as usize]).sum()
+    }
+
+    fn validate(&self) -> Result<(), GraphError> {
+        self.template.operations.iter().try_for_each(Operation::validate_fields)?;
+        let mut edge_start = 0;
         for (index, step) in self.template.steps.iter().enumerate() {
             let edges = self.template.edges.get(edge_start..step.edge_end as usize);
             let (Some(edges), Some(operation), Some(_)) = (
@@ -202,13 +206,12 @@ impl Graph {
             }
             operation.validate_arguments(edges)?;
             edge_start = step.edge_end as usize;
-            expanded_bytes += operation_sizes[step.operation as usize];
         }
         if self.template.labels.entries.iter().any(|label| label.step as usize >= self.step_count())
         {
             return Err(GraphError::IndexOutOfRange);
         }
-        if expanded_bytes > MAX_EXPANDED_BYTES {
+        if self.measure_expanded_bytes() > MAX_EXPANDED_BYTES {
             return Err(GraphError::TooLarge);
         }
         Ok(())

@@ -111,7 +111,13 @@ impl Jobs {
         live: &LiveJob,
         requires_whole_costs: bool,
     ) -> Result<(), Restart> {
-        let JobSettings { options, step_count } = JobSettings::from_entry(entry);
+        let Ok(JobSettings { options, step_count }) = JobSettings::decode(entry.id, &entry.spec)
+        else {
+            live.status.lock().waiting_for = Some("a release that can decode its settings".into());
+            live.cancel_requested.cancelled().await;
+            self.finish_unbilled_job(entry, live, None).await;
+            return Ok(());
+        };
         live.status.lock().totals.step_count = step_count;
         let preparing = self.obtain_prepared_job(entry, &options, live, requires_whole_costs);
         // A cancelled job is prepared too, since only the records show which steps it must pay for.

@@ -158,6 +158,9 @@ fn describe_wait(status: &RunStatus) -> Option<String> {
         Some(Blocker::BlockedChecks) => {
             "another node than their executor to execute its steps again"
         }
+        Some(Blocker::RecordReplicas) => {
+            "three reachable nodes with disk space for the records of its steps"
+        }
         None if status.assigned_step_count == 0 => "three replicas of its results",
         None => return None,
     };

@@ -67,6 +67,7 @@ impl Retention {
         {
             return Ok(None);
         }
+        let _memory = self.reserve_job_read(&entry).await;
         let keys = match self.storage.load_job_description(&entry).await {
             Ok(Description { graph, hashes }) => {
                 list_outputs(&graph).into_iter().map(|step| hashes[step as usize]).collect()
@@ -99,6 +100,7 @@ impl Retention {
             let Some(entry) = entry.filter(is_eligible) else { continue };
             let mut absent_keys: Set<Hash> =
                 pending.iter().flat_map(|evaluation| &evaluation.keys).copied().collect();
+            let memory = self.reserve_job_read(&entry).await;
             match self.storage.load_job_description(&entry).await {
                 Ok(Description { hashes, .. }) => self.run_in_place(hashes.len(), || {
                     hashes.iter().for_each(|hash| _ = absent_keys.remove(hash))
@@ -106,6 +108,7 @@ impl Retention {
                 Err(JobError::Lost(_) | JobError::Released(_)) => continue,
                 Err(_) => absent_keys.clear(),
             }
+            drop(memory);
             let has_steps =
                 |evaluation: &Evaluation| !evaluation.keys.iter().any(|k| absent_keys.contains(k));
             let roots: RootSet = pending.iter().filter(|e| has_steps(e)).map(|e| e.root).collect();

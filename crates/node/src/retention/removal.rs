@@ -195,12 +195,14 @@ impl Retention {
         }
         let mut objects = self.list_job_objects(entry, InputScope::All).await?;
         // A client also sends a file that has the bytes of a literal.
+        let memory = self.reserve_job_read(entry).await;
         match self.storage.load_any_job_graph(entry).await {
             Err(JobError::Lost(_)) => {}
             graph => objects.extend(
                 graph?.objects().iter().map(|hash| (*hash, DeletionStatus::UsedByJob(entry.id))),
             ),
         }
+        drop(memory);
         // A job that started again after a new suspect may have succeeded with other outputs.
         if self.get_faults().count() > 0
             || entry.end.as_ref().is_some_and(|end| end.state != EndState::Succeeded)

@@ -2,6 +2,7 @@
 
 use super::{DeletionStatus, Retention, create_unavailable_error};
 use crate::logging::LogError;
+use crate::services::{BackgroundReader, Reservation};
 use crate::storage::ObjectStatus;
 use crate::types::{Answer, JobError, JobSettings, list_needed_objects, list_outputs};
 use hashfold_control::{Attachment, JobEntry, Lookup, Root, TreeRoot};
@@ -173,6 +174,11 @@ pub(super) enum InputScope {
 }
 
 impl Retention {
+    /// Keep the result for as long as the job's description or report is loaded.
+    pub(super) async fn reserve_job_read(&self, entry: &JobEntry) -> Reservation {
+        self.storage.reserve_job_read(BackgroundReader::Retention, entry).await
+    }
+
     /// The job's description, attachments, inputs and results.
     pub(super) async fn list_job_objects(
         &self,
@@ -190,6 +196,8 @@ impl Retention {
         scope: InputScope,
         has_lost_attachment: &mut bool,
     ) -> Result<Vec<NamedObject>, JobError> {
+        let attachments = JobSettings::decode(entry.id, &entry.spec)?.options.attachments;
+        let _memory = self.reserve_job_read(entry).await;
         let graph = match self.storage.load_any_job_graph(entry).await {
             // Its packs have the description, so a later attempt may restore it.
             Err(error)
@@ -238,7 +246,7 @@ impl Retention {
             .into_iter()
             .map(|(_, hash)| hash)
             .chain(find_description_hash(entry))
-            .chain(JobSettings::from_entry(entry).options.attachments);
+            .chain(attachments);
         Ok(results
             .chain(used_hashes.map(|hash| (hash, DeletionStatus::UsedByJob(entry.id))))
             .collect())
@@ -246,6 +254,7 @@ impl Retention {
 
     /// The values that are recorded or published for the job's outputs, which it may have stored.
     pub(super) async fn list_known_outputs(&self, entry: &JobEntry) -> Result<Vec<Hash>, JobError> {
+        let _memory = self.reserve_job_read(entry).await;
         let description =
             self.storage.hash_description(self.storage.load_any_job_graph(entry).await?).await;
         let outputs = list_outputs(&description.graph).into_iter();

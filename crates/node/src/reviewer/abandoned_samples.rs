@@ -2,6 +2,7 @@
 
 use super::Reviewer;
 use crate::coordinator::ABANDONMENT_CHECK_INTERVAL;
+use crate::services::BackgroundReader;
 use crate::storage::Description;
 use crate::types::{JobError, JobOptions, list_outputs};
 use futures::future::join_all;
@@ -44,7 +45,8 @@ impl Reviewer {
     }
 
     async fn resume_sample(&self, job: JobId) -> Result<(), JobError> {
-        let (entry, Description { graph, hashes }) = self.load_reviewed_job(job).await?;
+        let (entry, Description { graph, hashes }, _memory) =
+            self.load_reviewed_job(job, BackgroundReader::IdleReview).await?;
         let context =
             self.coordinator.create_context(entry.spec.tenant, job, &JobOptions::default());
         let (outputs, context) =

@@ -14,7 +14,7 @@ mod requests;
 use crate::component::{Component, deref_to_services};
 use crate::coordinator::Coordinator;
 use crate::faults::{Descendants, FaultLog, MAX_KEYS_PER_COMMAND};
-use crate::services::Services;
+use crate::services::{BackgroundReader, Reservation, Services};
 use crate::storage::{Description, Storage};
 use crate::types::{JobError, list_needed_objects};
 use hashfold_control::{
@@ -97,18 +97,29 @@ impl Reviewer {
     }
 
     /// Returns `NotFound` for a job whose description is gone for good.
-    async fn load_reviewed_job(&self, job: JobId) -> Result<(JobEntry, Description), JobError> {
+    async fn load_reviewed_job(
+        &self,
+        job: JobId,
+        reader: BackgroundReader,
+    ) -> Result<(JobEntry, Description, Reservation), JobError> {
+        let entry = self.control.get_job(job)?.ok_or(JobError::NotFound)?;
+        let memory = self.storage.reserve_job_read(reader, &entry).await;
         let _permit = self.reviews.loading_permits.acquire().await;
+        // The job may have ended during the wait.
         let entry = self.control.get_job(job)?.ok_or(JobError::NotFound)?;
         match self.storage.load_job_description(&entry).await {
             Err(JobError::Released(_) | JobError::Lost(_)) => Err(JobError::NotFound),
-            result => Ok((entry, result?)),
+            result => Ok((entry, result?, memory)),
         }
     }
 
     async fn review_job(&self, job: JobId, scope: &ReviewScope) -> Result<Review, JobError> {
         self.control.wait_for_read_barrier().await?;
-        let (entry, description) = self.load_reviewed_job(job).await?;
+        let reader = match scope {
+            ReviewScope::Background => BackgroundReader::IdleReview,
+            ReviewScope::Job | ReviewScope::Keys(_) => BackgroundReader::Review,
+        };
+        let (entry, description, _memory) = self.load_reviewed_job(job, reader).await?;
         let (tenant, hashes) = (entry.spec.tenant, &description.hashes);
         // A later publication is confirmed for this invalidation version when it is made.
         let version @ InvalidationVersion { suspect_count, .. } =

@@ -4,6 +4,7 @@
 use super::Reviewer;
 use crate::coordinator::ABANDONMENT_CHECK_INTERVAL;
 use crate::faults::{FaultRecord, MAX_KEYS_PER_COMMAND};
+use crate::services::BackgroundReader;
 use crate::storage::Description;
 use crate::types::{JobError, JobOptions};
 use hashfold_control::Faults;
@@ -183,7 +184,8 @@ impl Reviewer {
     }
 
     async fn arbitrate_job_steps(&self, job: JobId, keys: &[Hash]) -> Result<(), JobError> {
-        let (entry, Description { graph, hashes }) = self.load_reviewed_job(job).await?;
+        let (entry, Description { graph, hashes }, _memory) =
+            self.load_reviewed_job(job, BackgroundReader::Arbitration).await?;
         let faults = self.get_faults();
         let steps: Vec<StepIndex> = self.run_in_place(hashes.len(), || {
             let related_keys = keys.iter().filter_map(|key| faults.find(key));

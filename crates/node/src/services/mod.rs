@@ -25,6 +25,7 @@ pub(crate) use graph_memory::{
 };
 pub(crate) use holds::{Hold, Release, RemotePins};
 pub(crate) use parts::PendingParts;
+pub(crate) use read_memory::BackgroundReader;
 pub use read_memory::{MEMORY_WAIT_TIMEOUT, ReadMemory};
 pub use request_budget::{RequestBudget, Reservation};
 pub(crate) use submission_queue::{JobDemand, JobMemory};
@@ -45,6 +46,9 @@ use logged_state::{LoggedDamage, LoggedDrainMark, LoggedPolicy, LoggedTombstones
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use tokio::{runtime, time::Instant};
+
+/// Work on this many steps, records or hashes is too long for a runtime thread.
+pub(crate) const LARGE_ITEM_COUNT: usize = 10_000;
 
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
@@ -77,6 +81,9 @@ pub struct ServiceParts {
     submission_queue: submission_queue::SubmissionQueue,
     await_memory: await_memory::AwaitMemory,
     read_budget: RequestBudget,
+    background_budgets: read_memory::BackgroundBudgets,
+    /// Each write of step records that has failed, and is being repeated, has a clone.
+    failing_writes: Arc<()>,
     next_serial: AtomicU64,
 }
 
@@ -150,6 +157,8 @@ impl Services {
             submission_queue: Default::default(),
             await_memory: Default::default(),
             read_budget: RequestBudget::default(),
+            background_budgets: Default::default(),
+            failing_writes: Arc::default(),
             next_serial: AtomicU64::new(options.seed),
             options,
             tasks,
@@ -206,7 +215,6 @@ impl Services {
     /// Runs `work` on the current task. If it covers many items, other tasks move to another
     /// thread first.
     pub(crate) fn run_in_place<T>(&self, item_count: usize, work: impl FnOnce() -> T) -> T {
-        const LARGE_ITEM_COUNT: usize = 10_000;
         if item_count >= LARGE_ITEM_COUNT
             && runtime::Handle::current().runtime_flavor() == runtime::RuntimeFlavor::MultiThread
         {

@@ -2,11 +2,12 @@
 //!
 //! The functions that load them reserve the memory for the task's request, so no route can omit it.
 //! They never fail for lack of it, since a caller could take that error for a lost object.
+//! Retention and reviews have no request, and reserve the memory of each job that they load.
 
 use super::Services;
-use super::request_budget::Reservation;
+use super::request_budget::{RequestBudget, Reservation};
 use crate::types::{JobError, RETRY_AFTER};
-use hashfold_model::{Hash, SharedLimit, TenantId};
+use hashfold_model::{Hash, Map, SharedLimit, TenantId};
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -23,6 +24,21 @@ const FREE_MEMORY_DIVISOR: u64 = 4;
 const MIN_COUNTED_BYTES: u64 = 1 << 20;
 /// A request that searches many jobs has no more of their attachments at once.
 const MAX_COUNTED_LOAD_COUNT: usize = 4;
+/// A background reader may take one part in this many of the memory for requests' reads.
+const BACKGROUND_MEMORY_DIVISOR: u64 = 2;
+
+/// Each has a budget of its own, since one may wait for another while it has a description loaded.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) enum BackgroundReader {
+    Retention,
+    /// A review for which a client waits.
+    Review,
+    /// A review or a sampled check that waits for idle slots.
+    IdleReview,
+    Arbitration,
+}
+
+pub(super) type BackgroundBudgets = Mutex<Map<BackgroundReader, RequestBudget>>;
 
 struct Request {
     /// With the largest loads and their hashes, largest first.
@@ -38,6 +54,10 @@ tokio::task_local! {
 /// The memory that a request has reserved.
 pub struct ReadMemory {
     _request: Arc<Request>,
+}
+
+async fn wait_until_reserved(budget: &RequestBudget, mut try_reserve: impl FnMut() -> Option<()>) {
+    while timeout(RETRY_INTERVAL, budget.wait_for_memory(&mut try_reserve)).await.is_err() {}
 }
 
 impl Services {
@@ -96,16 +116,33 @@ impl Services {
             };
             reservation.try_grow_if(total_bytes, limit, allows_overdraft).then_some(())
         };
-        let mut waiting = pin!(async {
-            let wait = || timeout(RETRY_INTERVAL, self.read_budget.wait_for_memory(&try_reserve));
-            while wait().await.is_err() {}
-        });
+        let mut waiting = pin!(wait_until_reserved(&self.read_budget, try_reserve));
         if timeout(MEMORY_WAIT_TIMEOUT, &mut waiting).await.is_err() {
             if request.has_timeout.load(Ordering::Relaxed) {
                 request.timed_out.notify_one();
             }
             waiting.await;
         }
+    }
+
+    /// Waits until `reader` may use `size_bytes`. One of its loads at a time may exceed the limit.
+    pub(crate) async fn reserve_background_memory(
+        &self,
+        reader: BackgroundReader,
+        tenant: TenantId,
+        size_bytes: u64,
+    ) -> Reservation {
+        let budget = self.background_budgets.lock().entry(reader).or_default().clone();
+        let mut reservation = budget.create_reservation(tenant);
+        let try_reserve = || {
+            let mut limit = self.compute_read_limit();
+            limit.capacity /= BACKGROUND_MEMORY_DIVISOR;
+            reservation.try_grow(size_bytes, limit).then_some(())
+        };
+        if size_bytes >= MIN_COUNTED_BYTES {
+            wait_until_reserved(&budget, try_reserve).await;
+        }
+        reservation
     }
 
     /// A node without graphs always serves one request, since nothing else would free memory.

@@ -3,7 +3,7 @@
 use super::Services;
 use hashfold_model::{Hash, StepRecord};
 use hashfold_replication::{Unavailable, WrittenRecords};
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 use tokio::time::Instant;
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -23,7 +23,7 @@ impl Services {
         &self,
         create_records: impl Fn() -> Vec<(Hash, StepRecord)>,
     ) -> WrittenRecords {
-        let start_time = Instant::now();
+        let (start_time, mut failure_guard) = (Instant::now(), None);
         loop {
             let records = create_records();
             if records.is_empty() {
@@ -33,10 +33,16 @@ impl Services {
                 Ok(records) => return records,
                 Err(error) => {
                     tracing::debug!(%error, "cannot write step records; retrying");
+                    failure_guard.get_or_insert_with(|| self.failing_writes.clone());
                     self.wait_for_write_retry(start_time.elapsed()).await;
                 }
             }
         }
+    }
+
+    /// Whether a write of step records has found no three replicas, and has not succeeded since.
+    pub(crate) fn has_failing_writes(&self) -> bool {
+        Arc::strong_count(&self.failing_writes) > 1
     }
 
     /// Backs off from a write that has failed for `duration`. A node without a lease repeats nothing:

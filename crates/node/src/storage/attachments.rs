@@ -1,8 +1,11 @@
 //! Descriptions and reports: inside a log entry if they are small, and otherwise durable objects.
 
 use super::Storage;
+use super::queries::estimate_report_read_bytes;
 use crate::rpc::DelegateAttachment;
-use crate::services::{GraphReservation, estimate_graph_bytes};
+use crate::services::{
+    BackgroundReader, GraphReservation, LARGE_ITEM_COUNT, Reservation, estimate_graph_bytes,
+};
 use crate::types::JobError;
 use bytes::Bytes;
 use futures::future::join_all;
@@ -30,6 +33,26 @@ const READ_BYTES_PER_STEP: u64 = 384;
 pub(crate) struct Description {
     pub graph: Arc<Graph>,
     pub hashes: Arc<Vec<Hash>>,
+}
+
+/// The number of short steps that take as long to hash as `graph`. Few steps may share a long
+/// operation, or have many arguments.
+fn count_hashed_items(graph: &Graph) -> usize {
+    const BYTES_PER_ITEM: usize = 1024;
+    if graph.step_count() >= LARGE_ITEM_COUNT {
+        return graph.step_count();
+    }
+    let steps = 0..graph.step_count() as u32;
+    let edge_count: usize = steps.map(|step| graph.get_edges(step).len()).sum();
+    let size_bytes = graph.measure_expanded_bytes() as usize + size_of::<Hash>() * edge_count;
+    graph.step_count() + size_bytes / BYTES_PER_ITEM
+}
+
+/// The memory that the description of `entry` takes once it is decoded. An inline one counts as 0.
+fn estimate_description_read_bytes(entry: &JobEntry) -> u64 {
+    let Attachment::Stored(Handle { size, .. }) = entry.spec.description else { return 0 };
+    let step_count = entry.spec.decode_options().queued_step_count.unwrap_or_default();
+    GRAPH_EXPANSION_FACTOR * size + READ_BYTES_PER_STEP * step_count
 }
 
 impl JobError {
@@ -187,7 +210,7 @@ impl Storage {
         let step_count = graph.step_count() as u32;
         let part_size = step_count.div_ceil(self.options.core_count).max(MINIMUM_PART_SIZE);
         if step_count <= part_size {
-            let hashes = self.run_in_place(graph.step_count(), || graph.compute_hashes());
+            let hashes = self.run_in_place(count_hashed_items(&graph), || graph.compute_hashes());
             return Description { hashes: Arc::new(hashes), graph };
         }
         let hash_part = |start: u32| {
@@ -196,8 +219,19 @@ impl Storage {
         };
         let parts = join_all((0..step_count).step_by(part_size as usize).map(hash_part)).await;
         let complete = || graph.complete_hashes(parts.into_iter().flatten());
-        let hashes = Arc::new(self.run_in_place(graph.step_count(), complete));
+        let hashes = Arc::new(self.run_in_place(count_hashed_items(&graph), complete));
         Description { graph, hashes }
+    }
+
+    /// Waits until `reader` may load the description and the report of `entry`. A task must not have
+    /// two of these reservations at once.
+    pub(crate) async fn reserve_job_read(
+        &self,
+        reader: BackgroundReader,
+        entry: &JobEntry,
+    ) -> Reservation {
+        let size_bytes = estimate_description_read_bytes(entry) + estimate_report_read_bytes(entry);
+        self.reserve_background_memory(reader, entry.spec.tenant, size_bytes).await
     }
 
     pub(crate) async fn load_job_description(
@@ -247,10 +281,8 @@ impl Storage {
 
     pub(crate) async fn load_job_encoding(&self, entry: &JobEntry) -> Result<Bytes, JobError> {
         let attachment = &entry.spec.description;
-        if let Attachment::Stored(Handle { hash, size, .. }) = *attachment {
-            let step_count = entry.spec.decode_options().queued_step_count.unwrap_or_default();
-            let size_bytes = GRAPH_EXPANSION_FACTOR * size + READ_BYTES_PER_STEP * step_count;
-            self.reserve_read_memory(hash, size_bytes).await;
+        if let Some(hash) = attachment.find_stored_hash() {
+            self.reserve_read_memory(hash, estimate_description_read_bytes(entry)).await;
         }
         let mut result = self.load_attachment(attachment).await;
         if let (Err(_), Attachment::Stored(handle)) = (&result, attachment) {
@@ -268,5 +300,27 @@ impl Storage {
             return Err(JobError::from_lost_description(entry.id));
         }
         result
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use hashfold_client::graph_file::{GraphFile, Retention};
+    use serde_json::json;
+
+    #[test]
+    fn few_steps_that_share_a_long_operation_are_not_hashed_on_a_runtime_thread() {
+        for (length, is_large) in [(10, false), (200_000, true)] {
+            let mut text = json!({"name": "0", "text": ""}).to_string();
+            for index in 1..100 {
+                let step = json!({"name": index.to_string(), "procedure": "0",
+                                  "args": ["x".repeat(length)], "inputs": [(index - 1).to_string()]});
+                text += &format!("\n{step}");
+            }
+            let file = GraphFile::parse(text.as_bytes()).unwrap();
+            let graph = file.into_graph(Retention::default()).unwrap();
+            assert_eq!(count_hashed_items(&graph) >= LARGE_ITEM_COUNT, is_large);
+        }
     }
 }

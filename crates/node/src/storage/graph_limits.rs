@@ -78,6 +78,24 @@ impl Storage {
         self.wait_for_job_memory(demand).await
     }
 
+    /// Reserves the `size_bytes` that parsing a graph file takes, until the result is dropped.
+    pub fn reserve_parser_memory(
+        &self,
+        tenant: TenantId,
+        size_bytes: u64,
+    ) -> Result<impl Send + use<>, JobError> {
+        let limit_bytes = self.options.graph_memory_bytes;
+        if size_bytes > limit_bytes {
+            return Err(JobError::TooLarge(format!(
+                "parsing the graph file would need about {size_bytes} bytes of memory, and node {} \
+                 has {limit_bytes} for one graph; submit it with `hashfold run`, split the graph, or \
+                 give the nodes more --memory",
+                self.index
+            )));
+        }
+        self.reserve_request_memory(tenant, size_bytes)
+    }
+
     /// The client repeats a request whose graph does not fit beside the node's other graphs.
     pub(crate) fn reserve_request_memory(
         &self,

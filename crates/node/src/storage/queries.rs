@@ -8,6 +8,14 @@ use hashfold_model::{Handle, Hash, JobId, Origin, StepRecord, TenantId};
 /// The memory of a request for a report, for each encoded byte: the answers, their checks, and JSON.
 const REPORT_EXPANSION_FACTOR: u64 = 12;
 
+/// The memory that the report of `entry` takes once it is decoded. An inline one counts as 0.
+pub(super) fn estimate_report_read_bytes(entry: &JobEntry) -> u64 {
+    match entry.end.as_ref().map(|end| &end.report) {
+        Some(Attachment::Stored(Handle { size, .. })) => REPORT_EXPANSION_FACTOR * size,
+        _ => 0,
+    }
+}
+
 impl Storage {
     /// Another tenant's job is not found.
     pub(crate) async fn find_job(
@@ -43,8 +51,8 @@ impl Storage {
         entry: &JobEntry,
     ) -> Result<StoredReport, JobError> {
         let Some(end) = &entry.end else { return Ok(StoredReport::default()) };
-        if let Attachment::Stored(Handle { hash, size, .. }) = end.report {
-            self.reserve_read_memory(hash, REPORT_EXPANSION_FACTOR * size).await;
+        if let Some(hash) = end.report.find_stored_hash() {
+            self.reserve_read_memory(hash, estimate_report_read_bytes(entry)).await;
         }
         let mut result = self.load_attachment(&end.report).await;
         if let (Err(_), Attachment::Stored(handle)) = (&result, &end.report)

@@ -168,7 +168,18 @@ impl JobSettings {
         Self::from_spec(entry.id, &entry.spec)
     }
 
+    /// Settings that [`Self::decode`] refuses read as those of a job that never expires, and that no
+    /// other job may inherit from.
     pub fn from_spec(job: JobId, spec: &JobSpec) -> Self {
+        Self::decode(job, spec).unwrap_or_else(|_| {
+            let options =
+                JobOptions { execute_twice: true, has_shared_steps: true, ..JobOptions::default() };
+            Self { options, step_count: 0 }
+        })
+    }
+
+    /// For whatever runs the job or removes its data. Defaults would drop its budget and attachments.
+    pub fn decode(job: JobId, spec: &JobSpec) -> Result<Self, JobError> {
         let convert_version_2 =
             |(execute_twice, budget, is_evaluation, requires_acceptance, step_count)| {
                 let options = JobOptions {
@@ -199,8 +210,11 @@ impl JobSettings {
             .or_else(|_| wire::decode_versioned(4, bytes).map(convert_version_4))
             .or_else(|_| wire::decode_versioned(3, bytes).map(convert_version_3))
             .or_else(|_| wire::decode_versioned(2, bytes).map(convert_version_2))
-            // Defaults would drop the job's budget and its checks.
-            .unwrap_or_else(|error| panic!("the settings of job {job} are invalid: {error}"))
+            .map_err(|_| {
+                JobError::Unavailable(format!(
+                    "this release cannot decode the settings of job {job}"
+                ))
+            })
     }
 }
 

@@ -122,7 +122,7 @@ impl Worker {
         let has_small_values =
             run.result_bytes.load(Ordering::Relaxed) < self.options.memory_cache_bytes / 4;
         let is_full = run.context.is_described() && has_small_values && self.is_graph_memory_full();
-        Some(WorkerStatus { is_full, ..status })
+        Some(WorkerStatus { is_full, has_failing_writes: self.has_failing_writes(), ..status })
     }
 
     pub(super) fn handle_assignment(&self, request: Assign) -> Result<WorkerStatus, Refusal> {

@@ -15,6 +15,7 @@ pub enum Blocker {
     DiskSpace,
     Backoff,
     BlockedChecks,
+    RecordReplicas,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -126,6 +127,8 @@ impl Progress {
             Some(Blocker::Backoff)
         } else if self.has_blocked_checks() {
             Some(Blocker::BlockedChecks)
+        } else if self.iterate_worker_totals().any(|(_, status)| status.has_failing_writes) {
+            Some(Blocker::RecordReplicas)
         } else {
             (self.find_wait_reason() == Some(WaitReason::Worker)).then_some(Blocker::NoWorker)
         }

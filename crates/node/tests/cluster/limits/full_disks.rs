@@ -3,6 +3,7 @@
 use crate::deletion::wait_until;
 use crate::harness::{Cluster, TENANT, create_reduction, parse_graph};
 use futures::future::join_all;
+use hashfold_control::{Attachment, Command, JobSpec, SpecOptions};
 use hashfold_model::JobId;
 use hashfold_node::{JobOptions, JobState};
 use serde_json::{Value, json};
@@ -60,4 +61,51 @@ async fn a_job_expires_although_its_maintainer_has_no_space_for_the_description(
     node.jobs.submit_job(TENANT, job, graph.encode().into(), options).await.unwrap();
     assert_eq!(cluster.wait_for_report(job).await.status.state, JobState::Succeeded);
     wait_until("the job expires", || node.control().is_job_released(TENANT, job) == Ok(true)).await;
+}
+
+async fn wait_for_description(cluster: &Cluster, job: JobId, expected: &str) {
+    let mut waiting_for = None;
+    for _ in 0..120 {
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        let status = cluster.get_gateway().jobs.get_job_status(TENANT, job).await.unwrap();
+        waiting_for = status.waiting_for;
+        if waiting_for.as_ref().is_some_and(|text| text.contains(expected)) {
+            return;
+        }
+    }
+    panic!("waiting_for is {waiting_for:?}, expected {expected:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn job_whose_step_records_fit_on_no_three_nodes_says_so() {
+    let mut cluster = Cluster::start(5).await;
+    let mut lines = create_reduction(20, |index| format!("spin 20000000 sum {index}"));
+    lines.push(cluster.upload_module("toolbox").await);
+    let job = cluster.submit_graph(&parse_graph(&lines), JobOptions::default()).await;
+    for disk in (2..5).map(|node| cluster.get_disk(node)) {
+        disk.set_capacity(Some(disk.get_used_bytes()));
+    }
+    wait_for_description(&cluster, job, "disk space for the records").await;
+    (2..5).for_each(|node| cluster.get_disk(node).set_capacity(None));
+    cluster.assert_answers(&lines, &cluster.wait_for_report(job).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn job_with_settings_of_an_unknown_version_waits_until_it_is_cancelled() {
+    let mut cluster = Cluster::start(3).await;
+    let mut lines = create_reduction(2, |index| format!("sum {index}"));
+    lines.push(cluster.upload_module("toolbox").await);
+    let (node, job) = (cluster.get_gateway(), JobId([9; 16]));
+    let description = Attachment::Inline(parse_graph(&lines).encode().into());
+    let options =
+        SpecOptions { queued_step_count: Some(3), reserved_credits: None, settings: &[200] };
+    let options = options.encode().into();
+    let spec = JobSpec { tenant: TENANT, description, options, submitted_at_ms: 0 };
+    let command = Command::Start { job, spec, coordinator: 0, coverage: None };
+    node.control().propose(command).await.unwrap();
+    wait_for_description(&cluster, job, "decode its settings").await;
+    assert_eq!(cluster.sum_loads(|load| load.execution_count), 0);
+    node.jobs.cancel_job(TENANT, job).await.unwrap();
+    assert_eq!(cluster.wait_for_report(job).await.status.state, JobState::Cancelled);
+    cluster.run_checked(&lines).await;
 }

@@ -138,3 +138,26 @@ async fn read_beyond_its_limit_waits_for_the_graphs_of_a_full_node() {
     sleep(Duration::from_secs(1)).await;
     assert_eq!(send().await.status(), StatusCode::OK);
 }
+
+#[tokio::test(start_paused = true)]
+async fn json_body_is_not_decoded_on_a_full_node() {
+    let mut cluster = Cluster::start_with_options(1, |options| {
+        let processor = SimulatedProcessor::default();
+        processor.set_slowdown_factor(1000);
+        (options.processor, options.graph_memory_bytes) = (Arc::new(processor), 8 << 20);
+        options.measure_memory_bytes = || Some(1 << 40);
+    })
+    .await;
+    let mut lines = create_outputs(&mut cluster).await;
+    lines.push(create_step("slow", "toolbox", "spin 10000000 echo 1", &[]));
+    let job = cluster.submit_graph(&parse_graph(&lines), Default::default()).await;
+    let gateway = open_gateway(&cluster);
+    let body = serde_json::json!({"bucket": {"name": "data"}, "keys": vec![""; 200_000]});
+    let route = "POST /v1/buckets/describe";
+    let send = || start_request(&gateway, OPERATOR_TOKEN, route, body.to_string().into());
+    assert_eq!(send().await.status(), StatusCode::TOO_MANY_REQUESTS);
+    cluster.wait_for_report(job).await;
+    sleep(Duration::from_secs(1)).await;
+    // A request may have only 1,024 keys.
+    assert_eq!(send().await.status(), StatusCode::PAYLOAD_TOO_LARGE);
+}
