@@ -22,6 +22,7 @@ use std::{future::Future, sync::Arc, time::Duration};
 const MAX_SMALL_MESSAGE_BYTES: u64 = 192 << 10;
 /// Bounds the wait for a busy peer. The transport fails a call to a silent peer much sooner.
 const CALL_TIMEOUT: Duration = Duration::from_secs(15);
+const BARRIER_RETRY_DELAY: Duration = Duration::from_millis(200);
 /// Less work than this costs less than the switch to a blocking thread.
 const MAX_INLINE_WORK_BYTES: u64 = 32 << 10;
 
@@ -103,6 +104,14 @@ impl State {
 
     pub async fn wait_for_read_barrier(&self) -> bool {
         self.wait_for_write_barrier(WriteBarrier::Immediate).await
+    }
+
+    /// Repair calls this before it judges grants. A node whose control log cannot advance, as with a
+    /// full or hung disk, lacks recent tombstones, and would copy deleted objects to the other nodes.
+    pub async fn wait_until_log_is_current(&self) {
+        while !self.wait_for_read_barrier().await {
+            tokio::time::sleep(BARRIER_RETRY_DELAY).await;
+        }
     }
 
     pub async fn wait_for_write_barrier(&self, barrier: WriteBarrier) -> bool {

@@ -258,6 +258,7 @@ impl<'a> Pass<'a> {
         if replicas.is_empty() {
             return;
         }
+        self.state.wait_until_log_is_current().await;
         self.update_router();
         let (state, drops_copies) = (self.state, self.drops_copies);
         self.pacer.reserve_bytes(state, replicas.len() as u64 * CHECKING_COST_BYTES).await;

@@ -161,8 +161,8 @@ impl Reconciler {
 
     async fn reconcile_blobs(&mut self, hashes: Vec<Hash>) {
         self.reserve_bytes(hashes.len() as u64 * CHECKING_COST_BYTES, true).await;
+        self.state.wait_until_log_is_current().await;
         let results = self.state.search_records::<ObjectRecord>(&hashes, |_| false).await;
-        // The search has ended with a read barrier.
         self.update_view();
         let (reconciler, state) = (&*self, &self.state);
         let (mut records, mut surveys, mut ungranted) = (Vec::new(), Vec::new(), Vec::new());

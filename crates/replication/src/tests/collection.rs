@@ -4,7 +4,7 @@ use crate::objects::{ObjectRecord, Offer};
 use crate::records::Record;
 use crate::{Grant, GrantState, LocateError, ReplicationOptions, Tombstones, Unavailable};
 use futures::future::join_all;
-use hashfold_model::{ClusterView, Hash, Kind, Map, MemberRole, Object, TenantId, wire};
+use hashfold_model::{ClusterView, Hash, Kind, Map, MemberRole, NodeIndex, Object, TenantId, wire};
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep, timeout};
@@ -45,6 +45,23 @@ impl TombstoneLog {
             cluster.nodes.iter().map(|node| node.replication.collect_objects(hashes.to_vec())),
         )
         .await;
+    }
+
+    /// Removes `hash` while `node` is stopped. That node then restarts with a control log that
+    /// cannot advance, and the others mark it down.
+    pub async fn remove_without_node(
+        &self,
+        cluster: &mut TestCluster,
+        hash: Hash,
+        node: NodeIndex,
+    ) {
+        cluster.crash_node(node);
+        self.add_tombstones(TENANT, &[hash]);
+        let others = cluster.nodes.iter().filter(|node| !node.tasks.is_shut_down());
+        join_all(others.map(|node| node.replication.collect_objects(vec![hash]))).await;
+        cluster.options.tombstones = Some(Arc::new(Self::default()));
+        cluster.restart_with_stale_view(node, false);
+        cluster.set_up(node, false);
     }
 }
 
@@ -309,4 +326,19 @@ async fn an_abandoned_object_counts_as_missing_only_after_an_acknowledged_upload
     let mut missing_hashes = Vec::from_iter(missing_objects.map(|(hash, _)| hash));
     missing_hashes.dedup();
     assert_eq!(missing_hashes, expected_hashes);
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_with_a_stale_log_restores_no_replica_of_a_deleted_object() {
+    let (mut cluster, log) = TombstoneLog::start_cluster(5);
+    let blobs = create_placed_blobs(0..1);
+    cluster.get_replication(0).store_placed_objects(TENANT, blobs.clone()).await.unwrap();
+    sleep(Duration::from_secs(1)).await;
+    let hash = get_hash(&blobs[0].0);
+    let stale_node = cluster.list_object_holders(&hash)[0];
+    log.remove_without_node(&mut cluster, hash, stale_node).await;
+    for _ in 0..300 {
+        assert_eq!(cluster.list_object_holders(&hash)[..], [stale_node]);
+        sleep(Duration::from_secs(1)).await;
+    }
 }

@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::stripes::{StripeLocation, StripeSurvey};
+use crate::tests::collection::TombstoneLog;
 use hashfold_model::{MemberRole, Set, Stripe};
 use hashfold_store::Disk;
 
@@ -290,4 +291,20 @@ async fn a_writer_whose_stripe_is_overridden_and_no_longer_confirmed_accepts_the
     let results = tokio::join!(state.commit_stripe(second.clone(), record.clone()), overriding);
     assert_eq!(results, (Ok(()), Ok(())));
     cluster.assert_fetchable_without_caches(&blobs).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_with_a_stale_log_rebuilds_no_shard_of_a_deleted_blob() {
+    let ((options, policy), log) = (create_options(), Arc::new(TombstoneLog::default()));
+    policy.lock().code = StripeCode { data_count: 1, parity_count: 3 };
+    let options = ReplicationOptions { tombstones: Some(log.clone()), ..options };
+    let mut cluster = TestCluster::start_with_options(6, options);
+    let (blob, _) = cluster.upload_scattered_blobs(1).await.remove(0);
+    let (hash, stale_node) = (blob.handle().hash, cluster.list_shard_holders(&blob)[0]);
+    log.remove_without_node(&mut cluster, hash, stale_node).await;
+    for _ in 0..300 {
+        assert_eq!(cluster.list_shard_holders(&blob)[..], [stale_node]);
+        assert!(cluster.list_object_holders(&hash).is_empty());
+        sleep(Duration::from_secs(1)).await;
+    }
 }
