@@ -61,8 +61,6 @@ fail; and churn and single cut links in clusters of over 128 nodes.
   a waiver of a job's own steps after the first outage. The simulation also compares each key's holders, unless the members have changed.
 - `promises_hold_while_every_disk_is_replaced_by_the_runbook` failed once at a load average near 400 on 32 cores. Its audit passed its
   deadline before every step was answered, so no exact bill was compared. It had no wrong answer. The delay was not traced.
-- The simulation's `check_suspect_results` lists the retained results once, so it fails if a job then expires and a node becomes suspect
-  (seed 42010902 on `bb58cb4`). It should skip a result that is no longer retained, as `check_reruns` does.
 - On 3f4bf0b9, 15 of 24 scenarios of `fault_history` timed out beside other work, at a load average of 200 to 400 on 32 cores. None had a
   wrong answer, and uploads took 1.5 to 3 s before any fault. All passed on 4df3fd46 on an otherwise idle machine.
 - Over 90 released jobs, six nodes grew to about 950 MB in all, with and without partitions, and had not levelled off.

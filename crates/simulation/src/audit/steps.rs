@@ -1,7 +1,7 @@
 //! Executes returned steps again, and looks for the results of a suspect node.
 
 use super::{Audit, AuditResult};
-use crate::checker::{Promise, QueryKind};
+use crate::checker::{Promise, QueryKind, ReturnedResult};
 use crate::faults::RECOVERY_TIMEOUT;
 use hashfold_node::AnswerStatus;
 use std::time::Duration;
@@ -11,6 +11,12 @@ const VERIFIED_RESULT_COUNT: usize = 3;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 impl Audit {
+    fn is_retained(&self, result: &ReturnedResult) -> bool {
+        let mut results = self.cluster.checker.list_retained_results().into_iter();
+        results
+            .any(|other| (other.tenant, other.computation) == (result.tenant, result.computation))
+    }
+
     pub(super) async fn check_reruns(&mut self) -> AuditResult {
         let results = self.random.shuffle_items(self.cluster.checker.list_retained_results());
         let deadline = Instant::now() + RECOVERY_TIMEOUT;
@@ -27,12 +33,7 @@ impl Audit {
                         sleep(RETRY_DELAY).await
                     }
                     // Its job may have expired since the list was made.
-                    _ if !self.cluster.checker.list_retained_results().iter().any(|other| {
-                        (other.tenant, other.computation) == (result.tenant, result.computation)
-                    }) =>
-                    {
-                        break;
-                    }
+                    _ if !self.is_retained(&result) => break,
                     reply => {
                         let description = format!(
                             "returned {} cannot be verified: {reply:?}",
@@ -97,6 +98,8 @@ impl Audit {
                 {
                     results.pop();
                 }
+                // No review covers the result of a job that has expired since the list was made.
+                _ if !self.is_retained(result) => _ = results.pop(),
                 _ if Instant::now() < deadline => sleep(RETRY_DELAY).await,
                 reply => {
                     let description = format!(
