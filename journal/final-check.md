@@ -55,5 +55,5 @@ Without a change, the same seeds and tests had no violation.
 ## New simulation seeds
 
 On 84ae2483, 42,500 seeds from 72,000,000 ran, not the intended 100,000. Seven failed, and none had a wrong result. All are open:
-two from [a damaged file as the third failure](bugs/damage-is-not-a-third-failure.md), and [four hangs](bugs/job-hangs-after-a-loss.md) and [one excess waiver](open-bugs/step-is-waived-after-a-loss.md).
+two from [a damaged file as the third failure](bugs/damage-is-not-a-third-failure.md), and [four hangs](bugs/job-hangs-after-a-loss.md) and [one excess waiver](bugs/step-is-waived-after-a-loss.md).
 The campaign began only after the last change of the protocols, which left no time for fixes. The next one should run continuously.

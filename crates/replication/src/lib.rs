@@ -202,11 +202,6 @@ impl Replication {
         displaced.map(|(index, _)| index).collect()
     }
 
-    /// Whether a search for `key` stays inconclusive until a node that is marked down returns.
-    pub fn is_record_unreachable(&self, key: &Hash) -> bool {
-        records::is_unreachable(&self.state.get_view(), key.get_prefix())
-    }
-
     /// Finds durable objects. With a `tenant`, only those that are granted to it.
     pub async fn locate_objects(
         &self,

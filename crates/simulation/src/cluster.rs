@@ -7,7 +7,8 @@ use crate::random::Random;
 use crate::scenario::Scenario;
 use crate::stripes::draw_policy;
 use hashfold_control::{
-    Bootstrap, ControlError, ControlOptions, MemoryPermit, NodeDescriptor, Tuning, hash_token,
+    Bootstrap, Control, ControlError, ControlOptions, MemoryPermit, NodeDescriptor, Tuning,
+    hash_token,
 };
 use hashfold_model::{
     Hash, JobId, MemberRole, NodeIndex, REPLICA_COUNT, ScaleOptions, StoragePolicy,
@@ -71,8 +72,8 @@ pub struct Cluster {
     /// The nodes that a starting node is configured to contact.
     peers: Mutex<BTreeSet<NodeIndex>>,
     random: Mutex<Random>,
-    /// For each node, the last time at which a node's log had it among the bypassed holders.
-    bypass_times: Arc<Mutex<BTreeMap<NodeIndex, Instant>>>,
+    /// The times at which a ready node's log had each node among the bypassed holders.
+    bypass_samples: Arc<Mutex<BTreeSet<(NodeIndex, Instant)>>>,
 }
 
 struct Machine {
@@ -172,7 +173,7 @@ impl Cluster {
             founding_permit: Arc::default(),
             machines: Mutex::default(),
             random: Mutex::new(random),
-            bypass_times: Arc::default(),
+            bypass_samples: Arc::default(),
         }
     }
 
@@ -190,17 +191,19 @@ impl Cluster {
         let times = [entry.spec.submitted_at_ms, end.finished_at_ms];
         let view = node.control().subscribe_view().borrow().clone();
         let times = times.map(|time| self.convert_timestamp(time));
-        let mut bypassed_holders = Arc::unwrap_or_clone(node.control().get_bypassed_holders());
-        for (holder, time) in &*self.bypass_times.lock() {
-            bypassed_holders.extend((*time + POLL_INTERVAL >= times[0]).then_some(holder));
-        }
+        sample_bypassed_holders(node.control(), &self.bypass_samples);
+        // A holder that was bypassed only before or after the job excuses no waiver.
+        let was_bypassed = |holder: NodeIndex| {
+            let interval = (holder, times[0] - POLL_INTERVAL)..=(holder, times[1] + POLL_INTERVAL);
+            self.bypass_samples.lock().range(interval).next().is_some()
+        };
         // After a change of the members, any key may have had other holders during the job.
         let members = view.members().iter().filter(|member| member.role == MemberRole::Voter);
         let has_first_ring = members.map(|member| member.index).eq(0..self.settings.founder_count)
             && self.list_machines().len() == self.settings.founder_count as usize;
         let list_complete_holders = |key: Hash| {
             let holders = view.select_nodes(key.get_prefix(), REPLICA_COUNT, |_| true).into_iter();
-            holders.filter(|holder| has_first_ring && !bypassed_holders.contains(holder)).collect()
+            holders.filter(|holder| has_first_ring && !was_bypassed(*holder)).collect()
         };
         self.checker.check_waiver(job, waived, times, list_complete_holders);
         Ok(waived)
@@ -322,14 +325,10 @@ impl Cluster {
         let shared_disk = Arc::new(disk.clone());
         match Node::start(options, shared_disk, transport, tasks.clone(), Arc::new(engine)).await {
             Ok(node) => {
-                let (control, bypass_times) = (node.control().clone(), self.bypass_times.clone());
+                let (control, samples) = (node.control().clone(), self.bypass_samples.clone());
                 tasks.spawn(async move {
                     loop {
-                        // The list of a node that is cut off may be stale.
-                        if control.get_status().is_ready {
-                            let (holders, now) = (control.get_bypassed_holders(), Instant::now());
-                            bypass_times.lock().extend(holders.iter().map(|n| (*n, now)));
-                        }
+                        sample_bypassed_holders(&control, &samples);
                         sleep(POLL_INTERVAL).await;
                     }
                 });
@@ -363,6 +362,13 @@ impl Cluster {
     pub async fn destroy_machines(&self, indexes: &[NodeIndex], kind: StopKind) {
         self.stop_nodes(indexes, kind).await;
         self.machines.lock().retain(|index, _| !indexes.contains(index));
+    }
+}
+
+fn sample_bypassed_holders(control: &Control, samples: &Mutex<BTreeSet<(NodeIndex, Instant)>>) {
+    // The list of a node that is cut off may be stale.
+    if control.get_status().is_ready {
+        samples.lock().extend(control.get_bypassed_holders().iter().map(|n| (*n, Instant::now())));
     }
 }
 

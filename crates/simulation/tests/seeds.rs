@@ -63,10 +63,10 @@ fn adopted_workers_ignore_no_step() {
     }
 }
 
-/// See `journal/open-bugs/step-is-waived-after-a-loss.md`.
+/// On an earlier commit, this seed showed `journal/bugs/step-is-waived-after-a-loss.md`.
 #[test]
-fn lost_minority_may_waive_a_step() {
-    allow_violation(72035549, &Options::default(), Promise::Billing);
+fn lost_minority_waives_no_key_with_an_intact_holder() {
+    assert_no_violation(&[run_seed(72035549, &Options::default())]);
 }
 
 /// See `journal/open-bugs/checked-job-stalls-after-a-loss.md`.
@@ -76,11 +76,11 @@ fn lost_minority_may_stall_a_checked_job() {
     allow_violation(73500001, &options, Promise::Completion);
 }
 
-/// See `journal/open-bugs/deleted-blob-stays-after-a-loss.md`.
+/// On an earlier commit, this seed showed `journal/bugs/stale-node-restores-deleted-objects.md`.
 #[test]
-fn lost_minority_may_leave_a_deleted_blob() {
+fn lost_minority_leaves_no_deleted_blob() {
     let options = Options { uses_stripes: true, ..Options::default() };
-    allow_violation(73500390, &options, Promise::Deletion);
+    assert_no_violation(&[run_seed(73500390, &options)]);
 }
 
 #[test]

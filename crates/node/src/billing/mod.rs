@@ -241,9 +241,10 @@ impl Billing {
                 indexes.extend((!is_complete && !is_sufficient(&records[index])).then_some(index));
             }
             // Unless the holders are marked down, they may be starting, or this node is cut off.
-            if indexes.iter().all(|index| self.replication.is_record_unreachable(&keys[*index]))
-                || !self.wait_for_retry(&mut deadline).await
-            {
+            let is_unreachable = |index: &usize| {
+                self.replication.are_claims_unreachable(&keys[*index], &bypassed_holders)
+            };
+            if indexes.iter().all(is_unreachable) || !self.wait_for_retry(&mut deadline).await {
                 return indexes;
             }
         }

@@ -430,6 +430,27 @@ async fn loss_of_a_minority_repeats_no_charge_and_waives_only_unreachable_keys()
     );
 }
 
+/// For some keys node 1 is the only live holder, and the first search for their claims misses it.
+#[tokio::test(start_paused = true)]
+async fn failed_read_of_the_last_intact_holder_waives_no_key() {
+    const READ_RECORDS_METHOD: u16 = 201;
+    let (mut cluster, modules) = start_cluster(7).await;
+    run_as(&cluster, TENANT, &create_fan_out(&modules, "", 0..1), None).await;
+    let view = cluster.get_gateway().control().subscribe_view().borrow().clone();
+    [4, 5, 6].into_iter().for_each(|node| cluster.crash_node(node));
+    sleep(Duration::from_secs(5)).await;
+    let create_leaf = |i| create_step(&format!("{i}"), "toolbox", &format!("sum 7 {i}"), &[]);
+    let lines = Vec::from_iter(modules.into_iter().chain((0..200).map(create_leaf)));
+    let job = submit_lines(&cluster, (0, TENANT), &lines, None).await;
+    cluster.network.block_method(1, READ_RECORDS_METHOD);
+    sleep(Duration::from_secs(10)).await;
+    cluster.network.heal();
+    cluster.wait_for_report(job).await;
+    let is_unreachable = |key: &&Hash| view.select_holders(key.get_prefix()).iter().all(|n| *n > 3);
+    let expected_count = parse_graph(&lines).compute_hashes().iter().filter(is_unreachable).count();
+    assert_eq!(count_waived_executions(&cluster, job), expected_count as u64);
+}
+
 /// The publication of this many outputs takes several entries of the control log.
 #[tokio::test(start_paused = true)]
 async fn job_whose_coordinator_fails_during_its_publication_is_charged_in_full() {

@@ -5,7 +5,7 @@
 //! candidates, of which two may stay silent.
 
 use super::client::{Assignments, MAX_VIEW_COUNT, QueryWait, assign_candidates};
-use super::search::{InconclusiveNodes, Redundancy, Search};
+use super::search::{InconclusiveNodes, Redundancy, Search, is_unreachable};
 use crate::placement::{Router, SegmentCache};
 use crate::state::State;
 use crate::{Replication, Unavailable};
@@ -61,6 +61,19 @@ impl Replication {
             }
         }
         records.into_iter().zip(statuses).collect()
+    }
+
+    /// Whether a search for the claims of `key` stays inconclusive until a node that is marked down
+    /// returns. With a trusted holder, it fails only for a lost message or a concurrent change of the view.
+    pub fn are_claims_unreachable(
+        &self,
+        key: &Hash,
+        bypassed_holders: &BTreeSet<NodeIndex>,
+    ) -> bool {
+        let (router, position) = (self.state.create_router(), key.get_prefix());
+        let holders = Search::new(&router, position).list_continuous_holders(router.view());
+        holders.iter().all(|node| bypassed_holders.contains(node))
+            && is_unreachable(router.view(), position)
     }
 }
 

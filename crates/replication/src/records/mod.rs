@@ -16,7 +16,7 @@ pub use hedging::HedgePolicy;
 pub use packed::{EntryPacker, PackedEntries, PackedKeys};
 pub use ranges::PopulatedRanges;
 pub use replica::{OBJECT_TABLE_NAME, RecordTable, count_object_records, register_handlers};
-pub use search::{Redundancy, is_unreachable, may_overlook_record};
+pub use search::{Redundancy, may_overlook_record};
 
 use crate::state::State;
 use hashfold_model::{Hash, REPLICA_COUNT, StepRecord, wire};

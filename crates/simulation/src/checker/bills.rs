@@ -6,7 +6,7 @@ use hashfold_control::JobTotals;
 use hashfold_model::{Hash, JobId, NodeIndex, Operation, REPLICA_COUNT, StepIndex, TenantId};
 use hashfold_node::{JobReport, JobState};
 use hashfold_oracle::Bill;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use tokio::time::Instant;
 
 fn convert_totals(totals: JobTotals) -> Bill {
@@ -16,19 +16,21 @@ fn convert_totals(totals: JobTotals) -> Bill {
 /// When enough nodes were impaired to make a record unreachable.
 #[derive(Default)]
 pub(super) struct Outages {
-    /// The nodes that a fault has affected since the last complete repair.
-    impaired_nodes: BTreeSet<NodeIndex>,
+    /// The nodes that a fault has affected since the last complete repair, with its time.
+    impaired_nodes: BTreeMap<NodeIndex, Instant>,
     /// The start and the end of each outage.
     intervals: Vec<(Instant, Option<Instant>)>,
-    /// When each node last left `impaired_nodes`.
-    repair_times: BTreeMap<NodeIndex, Instant>,
+    /// The nodes that have left `impaired_nodes`, with the start and the end of each impairment.
+    repaired_nodes: Vec<(NodeIndex, Instant, Instant)>,
 }
 
 impl Checker {
     pub fn record_impaired_nodes(&self, nodes: &[NodeIndex]) {
         let outages = &mut self.0.lock().outages;
         let had_outage = outages.impaired_nodes.len() >= REPLICA_COUNT;
-        outages.impaired_nodes.extend(nodes);
+        for node in nodes {
+            outages.impaired_nodes.entry(*node).or_insert_with(Instant::now);
+        }
         if !had_outage && outages.impaired_nodes.len() >= REPLICA_COUNT {
             outages.intervals.push((Instant::now(), None));
         }
@@ -36,8 +38,9 @@ impl Checker {
 
     pub fn record_repair(&self, impaired_nodes: &[NodeIndex]) {
         let outages = &mut self.0.lock().outages;
-        let repaired = outages.impaired_nodes.extract_if(.., |node| !impaired_nodes.contains(node));
-        outages.repair_times.extend(repaired.map(|node| (node, Instant::now())));
+        let repaired =
+            outages.impaired_nodes.extract_if(.., |node, _| !impaired_nodes.contains(node));
+        outages.repaired_nodes.extend(repaired.map(|(node, start)| (node, start, Instant::now())));
         if let Some((_, end @ None)) = outages.intervals.last_mut() {
             *end = (outages.impaired_nodes.len() < REPLICA_COUNT).then(Instant::now);
         }
@@ -65,10 +68,11 @@ impl Checker {
         if waived == Bill::default() || !history.corrupt_keys.is_empty() {
             return;
         }
-        let Outages { impaired_nodes, repair_times, .. } = &history.outages;
+        let Outages { impaired_nodes, repaired_nodes, .. } = &history.outages;
         let was_impaired = |node: &NodeIndex| {
-            impaired_nodes.contains(node)
-                || repair_times.get(node).is_some_and(|time| *time >= started_at)
+            let mut repairs = repaired_nodes.iter().filter(|(other, ..)| other == node);
+            impaired_nodes.get(node).is_some_and(|start| overlaps(&(*start, None)))
+                || repairs.any(|(_, start, end)| overlaps(&(*start, Some(*end))))
         };
         // A job that a node has started for an evaluation may have a step of any workload.
         let is_known = history.jobs.contains_key(&job);
