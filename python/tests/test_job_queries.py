@@ -45,6 +45,19 @@ def test_a_comparison_names_the_changed_file_and_year(
     assert comparisons["pr"].change == "equal"
 
 
+def test_equal_values_in_other_tiles_compare_equal(
+    cluster: hashfold.Client, tmp_path: Path
+) -> None:
+    write_year(tmp_path, 2008)
+    tas = hashfold.open_dataset(tmp_path / "*.nc").tas
+    for array in (tas.chunk(time=4), tas.chunk(time=1), tas.chunk(time=1).isel(time=slice(3))):
+        (array + 1).compute(label="tiling")
+    shorter, small_tiles, large_tiles = hashfold.list_jobs("tiling", limit=3)
+    assert small_tiles.get_result("tas").hash != large_tiles.get_result("tas").hash
+    assert hashfold.compare_jobs(large_tiles, small_tiles)["tas"].change == "equal"
+    assert hashfold.compare_jobs(large_tiles, shorter)["tas"].change == "changed"
+
+
 def test_compute_stops_at_its_budget(cluster: hashfold.Client, tmp_path: Path) -> None:
     for year in range(1990, 1996):
         write_year(tmp_path, year)

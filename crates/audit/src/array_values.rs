@@ -25,6 +25,9 @@ pub struct ArrayMetadata {
     dtype: String,
     tile_lengths: Vec<Vec<u32>>,
     coords: BTreeMap<String, Coordinate>,
+    /// Every field but `tile_lengths`.
+    #[serde(skip)]
+    untiled_fields: serde_json::Map<String, Value>,
 }
 
 /// Returns how two little-endian elements with different bytes differ. `None` if both are NaN.
@@ -53,7 +56,9 @@ fn compare_integers([first, second]: [i128; 2]) -> Option<ElementChange> {
 impl ArrayMetadata {
     /// `None` unless `bytes` describe an array of numbers.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        let metadata: Self = serde_json::from_slice(bytes).ok()?;
+        let mut metadata: Self = serde_json::from_slice(bytes).ok()?;
+        metadata.untiled_fields = serde_json::from_slice(bytes).ok()?;
+        metadata.untiled_fields.remove("tile_lengths");
         let sums = metadata
             .tile_lengths
             .iter()
@@ -192,6 +197,11 @@ impl ArrayComparison {
             max_difference: 0.0,
             bounds: Vec::new(),
         })
+    }
+
+    /// Whether the arrays differ at most in their tiling. Call it after every overlap was compared.
+    pub fn is_equal(&self) -> bool {
+        self.changed_count == 0 && self.arrays[0].untiled_fields == self.arrays[1].untiled_fields
     }
 
     pub fn iterate_overlaps(&self) -> impl Iterator<Item = Overlap> + Send + use<> {

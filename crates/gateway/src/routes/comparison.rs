@@ -70,11 +70,12 @@ impl ObjectReader<'_> {
             .map(|metadata| (tree, metadata)))
     }
 
+    /// Also returns whether the arrays differ only in their tiling.
     async fn compare_arrays(
         &mut self,
         tenants: [TenantId; 2],
         results: [Handle; 2],
-    ) -> Result<Option<ValueChanges>> {
+    ) -> Result<Option<(ValueChanges, bool)>> {
         if results.iter().any(|result| result.kind != Kind::Tree) {
             return Ok(None);
         }
@@ -110,6 +111,7 @@ impl ObjectReader<'_> {
             let Some(updated) = self.gateway.run_blocking(compare).await else { return Ok(None) };
             comparison = updated;
         }
+        let is_equal = is_complete && comparison.is_equal();
         let ArrayComparison { arrays, changed_count, nan_change_count, max_difference, bounds } =
             comparison;
         let create_range = |(axis, (first, last)): (usize, (u32, u32))| ChangedRange {
@@ -119,14 +121,15 @@ impl ObjectReader<'_> {
         };
         let ranges = bounds.into_iter().enumerate().map(create_range).collect();
         let shapes = arrays.map(|array| array.shape).into();
-        Ok(Some(ValueChanges {
+        let values = ValueChanges {
             shapes,
             changed_count,
             nan_change_count,
             max_difference,
             ranges,
             is_complete,
-        }))
+        };
+        Ok(Some((values, is_equal)))
     }
 }
 
@@ -227,7 +230,12 @@ async fn compare_outputs(
         gateway.run_blocking(move || match_outputs(&first, &second)).await
     {
         if let Some(results) = results {
-            comparison.values = reader.compare_arrays(tenants, results).await?;
+            match reader.compare_arrays(tenants, results).await? {
+                Some((_, true)) => {
+                    (comparison.change, comparison.causes) = (OutputChange::Equal, Vec::new())
+                }
+                changes => comparison.values = changes.map(|(values, _)| values),
+            }
         }
         comparisons.push(comparison);
     }
