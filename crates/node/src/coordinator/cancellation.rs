@@ -11,21 +11,24 @@ use hashfold_transport::Rpc;
 use std::time::Duration;
 use tokio::time::Instant;
 
-/// A worker that takes longer leaves its steps to the next job that uses them.
+/// The steps of a worker that takes longer are found through their records.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl RunDriver {
-    /// Call it once the cancellation is committed. It assigns no step.
-    pub async fn collect_reports(&mut self) {
+    /// Call it once the cancellation is committed. It assigns no step. Returns whether the run has the
+    /// report of every step that a worker has finished.
+    pub async fn collect_reports(&mut self) -> bool {
         // Handovers and the other partitions have workers that this run does not know.
         let view = self.coordinator.get_view();
-        let nodes = view.members().iter().filter(|member| member.is_up && member.slot_count > 0);
+        let workers = || view.members().iter().filter(|member| member.slot_count > 0);
+        let nodes = workers().filter(|member| member.is_up);
         // A step may finish until the last node stops granting, and that node may grant its consumer.
         let nodes =
             self.call_nodes(nodes.map(|node| node.index).collect(), ApplyCancellations).await;
         let request = FlushReports { job: self.progress.context().job, run: self.id };
-        self.call_nodes(nodes, request).await;
+        let reply_count = self.call_nodes(nodes, request).await.len();
         self.handle_received_events();
+        reply_count == workers().count()
     }
 
     pub(super) fn handle_received_events(&mut self) {

@@ -18,15 +18,18 @@ struct ResolvedRecord {
     step: StepIndex,
     key: Hash,
     is_paid: bool,
+    is_job_cancelled: bool,
     record: StepRecord,
 }
 
 impl ResolvedRecord {
-    /// Returns `None` unless the record has a trusted outcome and the whole price.
+    /// Returns `None` unless the record has a trusted outcome and the whole price, or a price that
+    /// the ledger of a cancelled job can complete.
     fn create_report(&self, context: &RunContext) -> Option<FinishedStep> {
-        let Self { key, is_paid, ref record, .. } = *self;
+        let Self { key, is_paid, is_job_cancelled, ref record, .. } = *self;
         let Evidence { outcome, node } = record.find_hit(&context.suspects)?;
-        let cost = record.cost.clone().filter(|cost| cost.children.is_empty())?;
+        let cost =
+            record.cost.clone().filter(|cost| is_job_cancelled || cost.children.is_empty())?;
         let cost = Some(if is_paid { Cost::default() } else { cost });
         let witness = record.find_trusted_witness(&context.suspects);
         Some(FinishedStep {
@@ -77,7 +80,10 @@ impl Coordinator {
         steps.retain(|step| !is_known[*step as usize]);
         let values = hits.iter().filter_map(|(step, hit)| Some((*step, hit.get_value()?.hash)));
         let (expected_values, mut excluded_steps) = (Map::from_iter(values), Set::default());
-        for _ in 0..MAX_ROUND_COUNT {
+        // No worker will look up the steps that a cancelled job leaves.
+        let entry = self.control.find_unfinished_job(context.job);
+        let is_job_cancelled = entry.is_some_and(|entry| entry.is_cancel_requested);
+        for _ in 0..if is_job_cancelled { step_count } else { MAX_ROUND_COUNT } {
             let mut keys = Vec::new();
             self.run_in_place(steps.len(), || {
                 steps.retain(|step| {
@@ -90,7 +96,7 @@ impl Coordinator {
                 break;
             }
             excluded_steps.extend(keys.iter().map(|(step, _)| *step));
-            let mut found = self.read_resolved_records(&context, keys).await;
+            let mut found = self.read_resolved_records(&context, keys, is_job_cancelled).await;
             let is_recorded = |step| hits.contains_key(&step);
             self.confirm_resolved_records(progress, &mut found, is_recorded).await;
             self.run_in_place(found.len(), || {
@@ -116,6 +122,7 @@ impl Coordinator {
         &self,
         context: &RunContext,
         keys: Vec<(StepIndex, Hash)>,
+        is_job_cancelled: bool,
     ) -> Vec<ResolvedRecord> {
         let (hashes, tenant) = (keys.iter().map(|(_, key)| *key).collect(), context.tenant);
         let (indexes, keys) = ((0..keys.len() as u32).collect(), Arc::new(keys));
@@ -125,8 +132,10 @@ impl Coordinator {
                 let ((step, key), ownership) =
                     (keys[index as usize], payments.get_ownership(&record));
                 let is_paid = ownership == Ownership::Paid;
-                (ownership != Ownership::Foreign)
-                    .then_some((index, ResolvedRecord { step, key, is_paid, record }))
+                (ownership != Ownership::Foreign).then_some((
+                    index,
+                    ResolvedRecord { step, key, is_paid, is_job_cancelled, record },
+                ))
             });
             records.collect()
         };

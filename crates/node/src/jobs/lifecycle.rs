@@ -47,6 +47,8 @@ enum Restart {
     LostPartition,
     /// The partitions together may have spent more than the budget.
     ExceededBudget,
+    /// The job is cancelled, and only the records show what some workers have finished.
+    MissingReports,
 }
 
 /// Runs `future` until `timeout` after the job's cancellation.
@@ -83,7 +85,7 @@ impl Jobs {
                                     () = self.fault_log.wait_for_new_suspect(suspect_count) => {}
                                     result = self.run_job(&entry, live, requires_whole_costs) => match result {
                                         Ok(()) => return,
-                                        Err(Restart::NewDoubt | Restart::LatePayment) => {}
+                                        Err(Restart::NewDoubt | Restart::LatePayment | Restart::MissingReports) => {}
                                         Err(Restart::ExceededBudget) => live.has_exceeded_budget.store(true, Ordering::Relaxed),
                 Err(Restart::LostPartition) => return self.record_restart(&entry).await,
                                         Err(Restart::MissingCost) => {
@@ -162,8 +164,7 @@ impl Jobs {
                     return result;
                 }
             }
-            self.finish_cancelled_job(entry, live, driver, &mut observer).await;
-            Ok(())
+            self.finish_cancelled_job(entry, live, driver, &mut observer).await
         };
         tokio::select! {
             biased;
@@ -469,8 +470,9 @@ impl Jobs {
         live: &LiveJob,
         driver: &mut RunDriver,
         observer: &mut ProgressObserver<'_>,
-    ) {
-        driver.collect_reports().await;
+    ) -> Result<(), Restart> {
+        let is_last_run =
+            live.lacks_reports.load(Ordering::Relaxed) || driver.collect_reports().await;
         let sample = self.coordinator.create_sample_command(&driver.progress);
         let flush_claims = async |driver: &mut RunDriver| match driver.progress.is_root() {
             true => _ = driver.seal_partitions(false).await,
@@ -481,6 +483,16 @@ impl Jobs {
             && let Ok(settlement) = driver.seal_settlement()
         {
             let settle = Command::Settle(settlement.await);
+            if !is_last_run {
+                // The next run would not find the thunks that unfinished steps have awaited.
+                let commands = sample.iter().cloned().chain([settle]).collect();
+                if self.control.propose(Command::Batch(commands)).await.is_ok() {
+                    live.lacks_reports.store(true, Ordering::Relaxed);
+                    return Err(Restart::MissingReports);
+                }
+                self.wait_for_finish_retry().await;
+                continue;
+            }
             observer.publish_status(&mut driver.progress);
             let report = build_report(&mut driver.progress, live, observer.options);
             let step_failure = live.status.lock().step_failure.clone();
@@ -500,11 +512,12 @@ impl Jobs {
                 && let Ok(Ok(_)) =
                     self.retention.propose_results(entry.spec.tenant, &[], commands).await
             {
-                return;
+                return Ok(());
             }
             self.wait_for_finish_retry().await;
         }
         self.finish_unbilled_job(entry, live, sample).await;
+        Ok(())
     }
 
     /// Ends a job that is cancelled, or else has lost its description. It makes no further payment, so

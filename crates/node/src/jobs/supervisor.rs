@@ -34,6 +34,8 @@ pub(super) struct LiveJob {
     pub has_taken_over: AtomicBool,
     /// A partitioned run has, so the next runs are not partitioned.
     pub has_exceeded_budget: AtomicBool,
+    /// The job is cancelled, and a run has ended without the reports of some workers.
+    pub lacks_reports: AtomicBool,
     pub backoff_end_time: OnceLock<Instant>,
     /// The job has ended, or has another coordinator.
     superseded: CancellationToken,

@@ -78,3 +78,32 @@ async fn unexecuted_step_is_found_before_and_after_the_cancellation() {
         assert_eq!(status, AnswerStatus::NotFound);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn cancelled_job_pays_for_the_steps_of_workers_that_do_not_report() {
+    const REPORT_STEPS: u16 = 402;
+    let (mut cluster, engines) = start_faulty_cluster(|options| options.check_rate = 0.0).await;
+    set_refusal(&engines, |request| request.application.args[0] == "exit");
+    let mut lines = vec![cluster.upload_module("toolbox").await];
+    for chain in 0..20 {
+        let get_name = |depth: u32| format!("{chain}-{depth}");
+        lines.push(create_step(&get_name(0), "toolbox", &format!("sum {}", 100 * chain), &[]));
+        lines.extend((1..8).map(|depth| {
+            create_step(&get_name(depth), "toolbox", "increment", &[&get_name(depth - 1)])
+        }));
+    }
+    let unfinished_lines =
+        [&lines[..], &[create_step("unfinished", "toolbox", "exit 0", &[])]].concat();
+    cluster.network.block_method(0, REPORT_STEPS);
+    let job = cluster.submit_graph(&parse_graph(&unfinished_lines), JobOptions::default()).await;
+    sleep(Duration::from_secs(1)).await;
+    let count_completions =
+        |command| -> usize { engines.iter().map(|engine| engine.count_completions(command)).sum() };
+    assert!(count_completions("increment") >= 20 * 7, "some steps have not finished");
+    cluster.get_gateway().jobs.cancel_job(TENANT, job).await.unwrap();
+    let status = cluster.wait_for_report(job).await.status;
+    assert_eq!((status.state, status.totals.execution_count), (JobState::Cancelled, 20 * 8));
+    assert_eq!(status.totals.memo_hit_count, 0);
+    cluster.network.heal();
+    assert_eq!(cluster.run_checked(&lines).await.status.totals.price, 0);
+}
