@@ -11,4 +11,4 @@ omitted could answer, receive its claims and leave the list before the second.
 
 **Cost.** One more read barrier for each such read. It was not timed on machines.
 
-**Test.** `a_holder_that_is_unlisted_during_the_read_is_not_trusted`. It covers `read_claim_records` only.
+**Test.** `a_holder_that_is_unlisted_during_the_read_is_not_trusted`. `a_holder_that_is_unlisted_during_the_search_proves_no_absence` covers `search_claim_records`, into which the barrier of `complete_records` has moved.

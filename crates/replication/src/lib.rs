@@ -178,17 +178,6 @@ impl Replication {
         self.begin_foreground_work().search_records(keys, |_| false).await
     }
 
-    /// Like [`Self::search_step_records`], for writers that have all reported their
-    /// [`WrittenRecords::bypassed_holders`]. One other holder then suffices for a complete record.
-    pub async fn search_claim_records(
-        &self,
-        keys: &[Hash],
-        bypassed_holders: &BTreeSet<NodeIndex>,
-    ) -> Vec<(Option<StepRecord>, Result<(), Unavailable>)> {
-        let redundancy = records::Redundancy::AllHoldersExcept(bypassed_holders);
-        self.begin_foreground_work().search_with_redundancy(keys, |_| false, redundancy).await
-    }
-
     /// The indexes of the `keys` of which a usual holder has failed or joined recently. The union
     /// that a write of such a key returns may lack a write that went to substitutes.
     pub fn list_displaced_records<'a>(&self, keys: impl Iterator<Item = &'a Hash>) -> Vec<usize> {

@@ -225,20 +225,12 @@ impl Billing {
         let mut deadline = Instant::now() + PARTITION_TIMEOUT;
         loop {
             let searched_keys: Vec<Hash> = indexes.iter().map(|index| keys[*index]).collect();
-            // A stale list could omit a holder that is unlisted during the search.
-            let is_list_current =
-                indexes.is_empty() || self.control.wait_for_read_barrier().await.is_ok();
-            let bypassed_holders = self.control.get_bypassed_holders();
-            let results =
-                self.replication.search_claim_records(&searched_keys, &bypassed_holders).await;
-            // A conclusive search ends with a read barrier.
-            if !self.control.get_bypassed_holders().is_subset(&bypassed_holders) {
-                continue;
-            }
+            let get_list = || self.control.get_bypassed_holders();
+            let results = self.replication.search_claim_records(&searched_keys, get_list).await;
             for (index, (found, status)) in std::mem::take(&mut indexes).into_iter().zip(results) {
                 records[index].merge(&found.unwrap_or_default());
-                let is_complete = status.is_ok() && is_list_current;
-                indexes.extend((!is_complete && !is_sufficient(&records[index])).then_some(index));
+                indexes
+                    .extend((status.is_err() && !is_sufficient(&records[index])).then_some(index));
             }
             // Unless the holders are marked down, they may be starting, or this node is cut off.
             let is_unreachable = |index: &usize| {

@@ -24,6 +24,30 @@ enum Proof {
 }
 
 impl Replication {
+    /// Like [`Self::search_step_records`], for writers that have all logged their bypassed holders.
+    /// One other holder then suffices for a complete record. `get_bypassed_holders` reads that list.
+    pub async fn search_claim_records(
+        &self,
+        keys: &[Hash],
+        get_bypassed_holders: impl Fn() -> Arc<BTreeSet<NodeIndex>>,
+    ) -> Vec<(Option<StepRecord>, Result<(), Unavailable>)> {
+        let state = self.begin_foreground_work();
+        loop {
+            // A stale list could omit a holder that is unlisted during the search.
+            let is_list_current = keys.is_empty() || state.wait_for_read_barrier().await;
+            let bypassed_holders = get_bypassed_holders();
+            let redundancy = super::Redundancy::AllHoldersExcept(&bypassed_holders);
+            let mut results = state.search_with_redundancy(keys, |_| false, redundancy).await;
+            if !is_list_current {
+                results.iter_mut().for_each(|(_, status)| *status = Err(Unavailable));
+            }
+            // A conclusive search ends with a read barrier.
+            if get_bypassed_holders().is_subset(&bypassed_holders) {
+                return results;
+            }
+        }
+    }
+
     /// A cheaper attempt before [`Self::search_claim_records`]. A record without an error has all
     /// claims, but may lack other fields. `get_bypassed_holders` reads the control log's list.
     pub async fn read_claim_records(

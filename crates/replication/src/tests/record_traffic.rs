@@ -135,8 +135,10 @@ async fn a_holder_that_is_listed_during_the_read_is_not_trusted() {
     assert_eq!(count_requests::<ReadRecords>(&cluster, SLOW_NODE), 0);
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_holder_that_is_unlisted_during_the_read_is_not_trusted() {
+/// Writes a claim past `SLOW_NODE` and another holder. Returns its key, and a function that reads the
+/// bypassed holders as a lagging log has them.
+async fn start_cluster_with_stale_list()
+-> (TestCluster, Hash, impl Fn() -> Arc<BTreeSet<NodeIndex>>) {
     let cluster = start_cluster().await;
     let key = write_displaced_claims(&cluster, &[SLOW_NODE]).await[0];
     let bypassed_node = list_other_holders(&cluster, &key)[0];
@@ -153,11 +155,26 @@ async fn a_holder_that_is_unlisted_during_the_read_is_not_trusted() {
     is_log_current.store(false, Ordering::Relaxed);
     let holders = BTreeSet::from_iter(cluster.list_expected_holders(key.get_prefix()));
     let is_first_read = std::cell::Cell::new(true);
-    let get_list = || {
+    let get_list = move || {
         let is_listed = is_first_read.replace(false) && is_log_current.load(Ordering::Relaxed);
         Arc::new(holders.iter().copied().filter(|n| is_listed || *n != bypassed_node).collect())
     };
+    (cluster, key, get_list)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_holder_that_is_unlisted_during_the_read_is_not_trusted() {
+    let (cluster, key, get_list) = start_cluster_with_stale_list().await;
     assert_claims_are_found(&cluster, &[key], get_list).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_holder_that_is_unlisted_during_the_search_proves_no_absence() {
+    let (cluster, key, get_list) = start_cluster_with_stale_list().await;
+    let replicas = cluster.list_record_holders(TableId::Steps, &key);
+    replicas.iter().for_each(|node| cluster.get_node(*node).tasks.pause());
+    let results = cluster.get_replication(0).search_claim_records(&[key], get_list).await;
+    assert_eq!(results, [(None, Err(crate::Unavailable))]);
 }
 
 #[tokio::test(start_paused = true)]
