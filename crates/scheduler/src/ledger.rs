@@ -236,6 +236,11 @@ impl Ledger {
         self.claim_queued_keys();
     }
 
+    /// Makes `key` free. Call it before any charge.
+    pub(crate) fn exempt_key(&mut self, key: Hash) {
+        self.open_entry(key);
+    }
+
     /// A key that has an entry is charged through that entry.
     fn add_claimed_key(&mut self, key: Hash, execution: PricedExecution, block: usize) {
         let (index, true) = self.open_entry(key) else { return };

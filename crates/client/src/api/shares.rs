@@ -17,7 +17,7 @@ pub struct ShareRecord {
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct ShareList {
-    /// The number of changes of the shares that the tenant gives.
+    /// It rises with each change of a share that the tenant gives, and each share that it receives.
     pub revision: u64,
     /// Those that the tenant gives, and then those that it receives.
     pub shares: Vec<ShareRecord>,

@@ -38,6 +38,7 @@ impl Share {
 /// Has expired shares too, until a node removes them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Shares {
+    /// A recipient's entry outlasts its shares.
     by_recipient: BTreeMap<TenantId, BTreeMap<JobId, Share>>,
     by_owner: BTreeMap<TenantId, OwnedShares>,
 }
@@ -56,9 +57,13 @@ struct SharedJob {
 }
 
 impl Shares {
-    /// The number of changes of the shares that `owner` gives.
-    pub fn get_revision(&self, owner: TenantId) -> u64 {
-        self.by_owner.get(&owner).map_or(0, |owned| owned.revision)
+    /// Counts the changes of the shares that `tenant` gives, and the additions of those that it receives.
+    pub fn get_revision(&self, tenant: TenantId) -> u64 {
+        self.by_owner.get(&tenant).map_or(0, |owned| owned.revision)
+    }
+
+    pub fn has_ever_received(&self, recipient: TenantId) -> bool {
+        self.by_recipient.contains_key(&recipient)
     }
 
     pub fn is_shared(&self, owner: TenantId, job: JobId) -> bool {
@@ -93,6 +98,7 @@ impl Shares {
             return Err(Rejection::LimitReached { limit: MAX_OWNED_SHARE_COUNT, items: "shares" });
         }
         self.advance_revision(owner, revision)?;
+        self.by_owner.entry(recipient).or_default().revision += 1;
         self.by_recipient.entry(recipient).or_default().insert(job, share);
         let shared = self.by_owner.entry(owner).or_default().jobs.entry(job).or_default();
         shared.recipients.extend(is_new.then_some(recipient));
@@ -104,7 +110,7 @@ impl Shares {
         let Some(shared) = self.find_job(owner, job) else { return false };
         shared.recipients.retain(|id| *id != recipient);
         let (is_last, is_deferred) = (shared.recipients.is_empty(), shared.is_release_deferred);
-        self.by_recipient.entry(recipient).or_default().remove(&job);
+        self.by_recipient.get_mut(&recipient).and_then(|shares| shares.remove(&job));
         if is_last {
             self.by_owner.entry(owner).or_default().jobs.remove(&job);
         }

@@ -159,7 +159,7 @@ async fn share_job(
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 struct UnshareParameters {
-    /// As for `PUT`. It is ignored if the caller is the recipient.
+    /// As for `PUT`.
     revision: Option<u64>,
 }
 
@@ -182,8 +182,10 @@ async fn unshare_job(
         let message = "permission denied: only its owner or its recipient can end a share";
         return Err(ApiError::new(ErrorCode::Forbidden, message));
     }
-    let ending =
-        gateway.node.retention.unshare_job(share, revision.filter(|_| owner == caller.tenant));
+    let ending = gateway
+        .node
+        .retention
+        .unshare_job(share, revision.map(|revision| (caller.tenant, revision)));
     Ok(Json(UnshareRecord {
         job,
         recipient: name,

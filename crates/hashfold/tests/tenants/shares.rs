@@ -252,3 +252,17 @@ fn a_recipient_has_one_shared_job_for_each_id() {
     cluster.run_with_token(&token, &arguments).expect_status(0);
     assert_eq!(fixture.run_as_regulator(&["status", job]).get_last_record()["tenant"], "third");
 }
+
+#[test]
+fn a_delayed_decline_does_not_undo_a_later_share() {
+    let fixture = Fixture::create(&[]);
+    let Fixture { job, cluster, regulator, .. } = &fixture;
+    let send =
+        |route: &str| send_request(&cluster.get_node(0).endpoint, Some(regulator), route, b"");
+    let revision = &send("GET /v1/shares").parse_json()["revision"];
+    let route = format!("DELETE /v1/jobs/{job}/shares/regulator?revision={revision}");
+    send(&route).expect_status(200);
+    fixture.run_as_owner(&["share", job, "--with", "regulator"]).expect_status(0);
+    send(&route).expect_status(409);
+    fixture.run_as_regulator(&["status", job]).expect_status(0);
+}

@@ -1,7 +1,8 @@
 //! Finds the fuel that a graph's recorded executions have used.
 
 use super::{Billing, Ownership, Payments};
-use hashfold_model::{Edge, Graph, Hash, Map, Set, StepIndex, StepRecord, TenantId, rules};
+use crate::types::resolve_step_key;
+use hashfold_model::{Graph, Hash, Map, Set, StepIndex, StepRecord, TenantId};
 use hashfold_replication::Effort;
 
 const BATCH_KEY_COUNT: usize = 16_384;
@@ -23,20 +24,7 @@ impl Billing {
             values.extend(value.map(|value| (key, value.hash)));
         })
         .await;
-        let resolve_edge = |edge: &Edge| {
-            let target = edge.get_target() as usize;
-            let hash = match edge {
-                Edge::Object(_) | Edge::Reference(_) => graph.objects()[target],
-                Edge::Strict(_) | Edge::Shallow(_) => *values.get(&hashes[target])?,
-                Edge::Lazy(_) => hashes[target],
-            };
-            Some(rules::resolve_argument(*edge, hash))
-        };
-        let resolve_step = |step| {
-            let arguments: Vec<_> =
-                graph.get_edges(step).iter().map(resolve_edge).collect::<Option<_>>()?;
-            Some(graph.get_operation(step).compute_hash(arguments.into_iter(), &mut Vec::new()))
-        };
+        let resolve_step = |step| resolve_step_key(graph, hashes, &values, step);
         let mut keys: Set<Hash> = self.run_in_place(hashes.len(), || {
             (0..hashes.len() as StepIndex).filter_map(resolve_step).collect()
         });

@@ -6,12 +6,10 @@ mod fuel;
 mod key_lists;
 mod lost_claims;
 mod payments;
-mod shared_payments;
 
 pub(crate) use key_lists::KeyList;
 pub use payments::sum_payments;
 pub(crate) use payments::{Ownership, Payments, encode_payment};
-pub(crate) use shared_payments::SharedPayments;
 
 use crate::component::{Component, deref_to_services};
 use crate::services::Services;

@@ -2,11 +2,11 @@
 
 use super::driver::{Event, RunDriver};
 use super::{Coordinator, Takeover};
-use crate::billing::{Ownership, Payments, SharedPayments};
+use crate::billing::{Ownership, Payments};
 use crate::logging::LogError;
 use crate::rpc::partitions::LocatedInputs;
 use crate::services::{PendingParts, Services};
-use crate::storage::SharedJob;
+use crate::storage::{SharedJob, is_shared_step};
 use futures::future::{FutureExt, join_all};
 use hashfold_model::{
     DiagnosticBudget, Graph, Hash, Kind, Location, Map, Object, StepIndex, StepRecord,
@@ -24,6 +24,20 @@ const MAX_RETRY_FACTOR: u32 = 20;
 const MAX_UNCHECKED_ATTEMPT_COUNT: u32 = 2;
 /// For fewer steps, a second round of messages costs more than the keys that it may save.
 const MIN_STAGED_STEP_COUNT: usize = 8192;
+
+/// The steps that procedures receive unevaluated, and their ancestors.
+fn list_lazy_steps(graph: &Graph) -> Vec<StepIndex> {
+    let edges = (0..graph.step_count() as StepIndex).flat_map(|step| graph.get_edges(step));
+    let mut marks = Vec::new();
+    for edge in edges.filter(|edge| edge.is_thunk() && edge.get_demand().is_none()) {
+        marks.resize(graph.step_count(), false);
+        marks[edge.get_target() as usize] = true;
+    }
+    if !marks.is_empty() {
+        mark_ancestors(graph, &mut marks);
+    }
+    (0..marks.len() as StepIndex).filter(|step| marks[*step as usize]).collect()
+}
 
 impl Coordinator {
     pub(crate) fn create_progress(
@@ -92,29 +106,19 @@ impl Coordinator {
         hashes: &[Hash],
         context: &RunContext,
     ) -> Option<LazyLimits> {
-        let steps = 0..graph.step_count() as StepIndex;
-        let edges = steps.clone().flat_map(|step| graph.get_edges(step));
-        let mut marks = Vec::new();
-        for edge in edges.filter(|edge| edge.is_thunk() && edge.get_demand().is_none()) {
-            marks.resize(graph.step_count(), false);
-            marks[edge.get_target() as usize] = true;
-        }
-        if !marks.is_empty() {
-            mark_ancestors(graph, &mut marks);
-        }
-        let lazy_steps = (0..marks.len() as StepIndex).filter(|step| marks[*step as usize]);
-        for step in lazy_steps.clone() {
+        let lazy_steps = list_lazy_steps(graph);
+        for step in lazy_steps.iter().copied() {
             self.store.insert_cached(Object::from_thunk(&graph.get_thunk(step, hashes)));
         }
         if !context.is_described() {
             return context.lazy_limits;
         }
         let has_first_limits = |step| graph.get_limits(step) == graph.get_limits(0);
-        if marks.is_empty() || steps.into_iter().all(has_first_limits) {
+        if lazy_steps.is_empty() || (0..graph.step_count() as StepIndex).all(has_first_limits) {
             return None;
         }
         let describe = |step| (hashes[step as usize], graph.get_limits(step).to_bounded());
-        Some(self.cache_limits_table(lazy_steps.map(describe).collect()))
+        Some(self.cache_limits_table(lazy_steps.into_iter().map(describe).collect()))
     }
 
     /// Looks up the computation hashes of the steps that satisfy `is_needed`.
@@ -136,22 +140,43 @@ impl Coordinator {
     ) -> PendingParts<RecordSummary> {
         let steps: Vec<StepIndex> =
             (0..hashes.len() as StepIndex).filter(|step| is_needed(*step)).collect();
-        if context.is_check
-            || context.depth > 0
-            || !self.storage.has_received_shares(context.tenant)
-        {
+        if !self.may_have_shared_steps(context) {
             return self.start_summary_reads(context, hashes, steps, Arc::default());
         }
         let (coordinator, context, hashes) = (self.clone(), context.clone(), hashes.clone());
         let reading = async move {
-            // The submission has loaded them, so this fails only in an evaluation, after a takeover or without a majority.
-            let (jobs, result) =
-                coordinator.storage.load_reachable_shared_jobs(context.tenant).await;
-            result.log_error("load the shared jobs");
+            let jobs = coordinator.load_shared_jobs(&context).await;
             let parts = coordinator.start_summary_reads(&context, &hashes, steps, jobs.into());
             join_all(parts).await.into_iter().flatten().collect()
         };
         vec![reading.boxed()]
+    }
+
+    fn may_have_shared_steps(&self, context: &RunContext) -> bool {
+        !context.is_check && context.depth == 0 && self.storage.has_received_shares(context.tenant)
+    }
+
+    /// The jobs whose steps are free in the run of `context`.
+    async fn load_shared_jobs(&self, context: &RunContext) -> Vec<Arc<SharedJob>> {
+        if !self.may_have_shared_steps(context) {
+            return Vec::new();
+        }
+        // The submission has loaded them, so this fails only in an evaluation, after a takeover or without a majority.
+        let (jobs, result) = self.storage.load_reachable_shared_jobs(context.tenant).await;
+        result.log_error("load the shared jobs");
+        jobs
+    }
+
+    /// A nested run knows no share, and charges the shared steps that it evaluates by their resolved keys.
+    async fn exempt_shared_thunks(&self, progress: &mut Progress, jobs: &[Arc<SharedJob>]) {
+        let (graph, hashes) = (progress.graph().clone(), progress.hashes().clone());
+        let mut steps = self.run_in_place(hashes.len(), || list_lazy_steps(&graph));
+        steps.retain(|step| is_shared_step(jobs, &hashes[*step as usize]));
+        if !steps.is_empty() {
+            let (used, result) = self.storage.find_used_keys(&graph, &hashes, &steps).await;
+            result.log_error("list the keys of shared thunks");
+            progress.exempt_keys(used.keys.into_iter().collect());
+        }
     }
 
     fn start_summary_reads(
@@ -168,10 +193,9 @@ impl Coordinator {
             steps,
             move |services: &Services, records: Vec<(_, StepRecord)>| {
                 let mut payments = Payments::new(services, context.tenant);
-                let mut shared_payments = SharedPayments::new(services, &shared_jobs);
                 let mut summaries = Vec::with_capacity(records.len());
                 summaries.extend(records.into_iter().filter_map(|(step, record)| {
-                    let ownership = match shared_payments.is_paid(&keys[step as usize], &record) {
+                    let ownership = match is_shared_step(&shared_jobs, &keys[step as usize]) {
                         true => Ownership::Paid,
                         false => payments.get_ownership(&record),
                     };
@@ -230,6 +254,10 @@ impl Coordinator {
         takeover: Option<&mut Takeover>,
     ) {
         let parts = join_all(lookups).await;
+        let shared_jobs = self.load_shared_jobs(progress.context()).await;
+        if !shared_jobs.is_empty() {
+            self.exempt_shared_thunks(progress, &shared_jobs).await;
+        }
         let has_faults = self.control.subscribe_faults().borrow().count() > 0;
         let replayed_count = takeover.as_ref().map_or(0, |_| progress.graph().step_count());
         let work_count = replayed_count.max(parts.iter().map(Vec::len).sum());
@@ -244,6 +272,15 @@ impl Coordinator {
                     // A nested run must name every key beneath its thunks, so it prunes none.
                     _ => progress.lift_limits(*step),
                 }
+            }
+            if self.control.get_shares().has_ever_received(progress.context().tenant) {
+                // A shared step is free even if its record is unreachable.
+                for (step, hash) in (0..).zip(progress.hashes().clone().iter()) {
+                    if is_shared_step(&shared_jobs, hash) && !progress.is_import(step) {
+                        progress.apply_payment(step);
+                    }
+                }
+                progress.revoke_implied_payments();
             }
             // An unpaid record is a hit only once the step's demands have settled.
             let is_known = takeover.map(|takeover| {

@@ -1,8 +1,8 @@
 //! Tells a tenant what a graph would cost. No answer depends on another tenant's objects or jobs.
 
 use super::Jobs;
-use crate::billing::{Payments, SharedPayments};
-use crate::storage::Description;
+use crate::billing::Payments;
+use crate::storage::{Description, is_shared_step};
 use crate::types::{Estimate, JobError, list_outputs};
 use bytes::Bytes;
 use hashfold_estimate::SizedGraph;
@@ -28,14 +28,13 @@ impl Jobs {
         let (graph, _memory) = self.storage.decode_description(tenant, &description)?;
         let Description { graph, hashes } = self.storage.hash_description(graph).await;
         let shared_jobs = self.storage.load_shared_jobs(tenant).await?;
-        let mut shared_payments = SharedPayments::new(self, &shared_jobs);
         let mut payments = Payments::new(self, tenant);
         let mut paid_sizes = Vec::with_capacity(hashes.len());
         for keys in hashes.chunks(RECORD_BATCH_SIZE) {
             let records = self.replication.read_step_records(keys, Effort::Fast).await;
             for (key, record) in keys.iter().zip(records) {
                 let paid =
-                    record.filter(|r| payments.is_paid(r) || shared_payments.is_paid(key, r));
+                    record.filter(|r| payments.is_paid(r) || is_shared_step(&shared_jobs, key));
                 paid_sizes.push(paid.map(|r| get_result(&r).map_or(0, |result| result.size)));
             }
         }

@@ -8,7 +8,7 @@ use crate::coordinator::RunDriver;
 use crate::logging::LogError;
 use crate::retention::{NamedObject, RemovalGuard};
 use crate::services::{GraphReservation, JobMemory, STEP_STATE_BYTES};
-use crate::storage::{Description, InputConfirmation};
+use crate::storage::{Description, InputConfirmation, ObjectStatus};
 use crate::types::{JobError, JobOptions, JobSettings, list_stored_objects};
 use bytes::Bytes;
 use futures::future::{BoxFuture, FutureExt, OptionFuture};
@@ -128,20 +128,27 @@ impl Jobs {
     ) -> Result<(), JobError> {
         let (mut borrowed, epoch) = (Vec::new(), self.get_closed_epoch(tenant));
         let result = self.attempt_start((tenant, job), received, options, &mut borrowed).await;
-        if result.is_ok() || borrowed.is_empty() {
-            return result;
+        let Err(mut error) = result else { return result };
+        // The job borrows nothing that the tenant has, and the release of an earlier job may take that.
+        if let JobError::UnknownObjects(hashes) = &error
+            && self.storage.has_received_shares(tenant)
+        {
+            let statuses = self.retention.locate_readable_objects(tenant, hashes).await;
+            let is_present = |status: &_| !matches!(status, ObjectStatus::Absent(_));
+            if let Some(index) = statuses.iter().position(is_present)
+                && (self.control.wait_for_read_barrier().await.is_err()
+                    || self.control.get_retention_status(tenant).epoch > epoch)
+            {
+                let message = format!("a removal may have taken shared object {}", hashes[index]);
+                error = JobError::Unavailable(message);
+            }
         }
-        let has_raced = self.control.get_retention_status(tenant).epoch > epoch;
-        // The sweep removes what this leaves.
-        let removal = self.retention.remove_unneeded_objects(tenant, borrowed).await;
-        removal.log_error("remove borrowed objects");
-        result.map_err(|error| match error {
-            JobError::UnknownObjects(hashes) if has_raced => JobError::Unavailable(format!(
-                "a removal may have taken shared object {}",
-                hashes[0]
-            )),
-            error => error,
-        })
+        if !borrowed.is_empty() {
+            // The sweep removes what this leaves.
+            let removal = self.retention.remove_unneeded_objects(tenant, borrowed).await;
+            removal.log_error("remove borrowed objects");
+        }
+        Err(error)
     }
 
     /// Adds the objects that the tenant has got from shares to `borrowed`.

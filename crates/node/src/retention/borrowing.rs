@@ -13,7 +13,7 @@ use crate::storage::{ObjectStatus, SharedJob, SharedObjects};
 use crate::types::{JobError, list_outputs, list_stored_objects};
 use hashfold_control::{Command, Lookup, RetentionCommand};
 use hashfold_model::{Graph, Hash, JobId, Set, TenantId};
-use hashfold_replication::{Effort, Grant, GrantState};
+use hashfold_replication::{Effort, Grant, GrantState, GrantedObject};
 use std::sync::Arc;
 
 impl Retention {
@@ -140,9 +140,7 @@ impl Retention {
         let mut inputs: Set<Hash> = inputs.map(|(_, hash)| hash).collect();
         // An interrupted attempt may have granted a tree without its entries.
         for object in self.read_granted_objects(tenant, &Vec::from_iter(inputs.clone())).await? {
-            if object.state >= GrantState::Input
-                || !self.control.is_borrowed(tenant, object.hash)?
-            {
+            if !self.is_only_borrowed(tenant, &object)? {
                 inputs.remove(&object.hash);
             }
         }
@@ -229,6 +227,15 @@ impl Retention {
             }
             None => Ok(()),
         }
+    }
+
+    /// Whether `tenant` has `object` through a share, and has not uploaded its bytes.
+    pub(super) fn is_only_borrowed(
+        &self,
+        tenant: TenantId,
+        object: &GrantedObject,
+    ) -> Result<bool, JobError> {
+        Ok(object.state < GrantState::Input && self.control.is_borrowed(tenant, object.hash)?)
     }
 
     /// Fails if `tenant` has one of `hashes` only through a share.

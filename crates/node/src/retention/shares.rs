@@ -19,7 +19,7 @@ impl Retention {
             let commands = vec![Command::Share(owner, ShareCommand::Add { share, revision })];
             self.propose_root(guard, &[], Some(job), commands, |_, _| {})
         };
-        self.change_shares(owner, revision, propose).await?;
+        self.change_shares(owner, revision.map(|revision| (owner, revision)), propose).await?;
         self.control.wait_for_propagation().await;
         Ok(())
     }
@@ -40,11 +40,12 @@ impl Retention {
         self.refuse_borrowed_objects(owner, &reached.hashes).await
     }
 
-    /// Ends the recipient's access. Returns whether it had any. `revision` is as in [`Self::share_job`].
+    /// Ends the recipient's access. Returns whether it had any. `revision` is as in [`Self::share_job`],
+    /// and is that of the caller, which is the owner or the recipient.
     pub async fn unshare_job(
         &self,
         Share { owner, job, recipient, .. }: Share,
-        revision: Option<u64>,
+        revision: Option<(TenantId, u64)>,
     ) -> Result<bool, JobError> {
         let shares = self.storage.read_current_shares(owner).await?;
         let was_shared = shares.iterate_received(recipient).any(|share| share.job == job);
@@ -58,17 +59,21 @@ impl Retention {
     async fn change_shares<T, F: Future<Output = Result<Result<T, ControlError>, JobError>>>(
         &self,
         owner: TenantId,
-        expected_revision: Option<u64>,
+        expected_revision: Option<(TenantId, u64)>,
         propose: impl Fn(u64) -> F,
     ) -> Result<(), JobError> {
         for _ in 0..MAX_ATTEMPT_COUNT {
-            let revision = self.control.get_shares().get_revision(owner);
-            if let Some(expected) = expected_revision.filter(|expected| *expected != revision) {
+            // The log checks the owner's revision, which every later share of its job changes.
+            let shares = self.control.get_shares();
+            if let Some((tenant, expected)) = expected_revision
+                && let revision = shares.get_revision(tenant)
+                && revision != expected
+            {
                 let message =
                     format!("the tenant's shares have revision {revision}, expected {expected}");
                 return Err(JobError::Refused(message));
             }
-            match propose(revision).await? {
+            match propose(shares.get_revision(owner)).await? {
                 Err(ControlError::Rejected(Rejection::StaleShares)) => {}
                 result => return Ok(result.map(drop)?),
             }

@@ -460,7 +460,7 @@ impl Retention {
     }
 
     /// Makes uploads of the entries of the trees among `hashes`, which a deletion is about to take,
-    /// apart from `deleted_hashes`. An entry may be only an input or a result so far.
+    /// apart from `deleted_hashes` and borrowed ones. An entry may be only an input or a result so far.
     pub(super) async fn upload_entries(
         &self,
         tenant: TenantId,
@@ -480,8 +480,14 @@ impl Retention {
                 entries.extend(tree.entries().iter().map(|entry| entry.handle.hash));
             }
             let entries = Vec::from_iter(entries.difference(deleted_hashes).copied());
-            let mut objects = self.read_granted_objects(tenant, &entries).await?;
-            objects.retain(|object| object.state != GrantState::Uploaded);
+            let mut objects = Vec::new();
+            for object in self.read_granted_objects(tenant, &entries).await? {
+                if object.state != GrantState::Uploaded
+                    && !self.is_only_borrowed(tenant, &object)?
+                {
+                    objects.push(object);
+                }
+            }
             if objects.is_empty() {
                 return Ok(());
             }

@@ -1,6 +1,7 @@
 //! The component that loads what jobs have stored, and restores what is lost.
 
 mod attachments;
+mod awaited_steps;
 mod downloads;
 mod graph_limits;
 mod input_restoration;
@@ -18,7 +19,7 @@ pub(crate) use attachments::Description;
 pub(crate) use input_restoration::InputRestoration;
 pub use locate::{AbsenceProof, ObjectStatus};
 pub(crate) use recent_inputs::{InputConfirmation, UnconfirmedInputs, check_input_statuses};
-pub(crate) use shared_jobs::{SharedJob, SharedObjects};
+pub(crate) use shared_jobs::{SharedJob, SharedObjects, is_shared_step};
 
 use crate::component::{Component, deref_to_services};
 use crate::maintenance::Maintenance;

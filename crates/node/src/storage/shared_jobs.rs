@@ -10,8 +10,7 @@ use std::sync::Arc;
 /// What every share of one finished job gives access to.
 pub(crate) struct SharedJob {
     pub entry: JobEntry,
-    /// The outputs that have a result, and the steps that they demand. The owner has paid for these,
-    /// and would pay for the evaluation of any other.
+    /// The outputs that have a result, and the steps that they demanded or awaited.
     pub steps: Set<Hash>,
     pub objects: tokio::sync::Mutex<SharedObjects>,
 }
@@ -38,6 +37,11 @@ impl SharedJob {
     pub fn get_owner(&self) -> TenantId {
         self.entry.spec.tenant
     }
+}
+
+/// The one exception to "a memo hit is the tenant's own".
+pub(crate) fn is_shared_step(jobs: &[Arc<SharedJob>], computation: &Hash) -> bool {
+    jobs.iter().any(|job| job.steps.contains(computation))
 }
 
 fn has_expiring_share(shares: &Shares, tenant: TenantId) -> bool {
@@ -121,7 +125,10 @@ impl Storage {
             match cached {
                 Some(job) => jobs.push(job),
                 None => match self.load_shared_job(entry).await {
-                    Ok(job) => jobs.push(job),
+                    Ok((job, completeness)) => {
+                        jobs.push(job);
+                        result = result.and(completeness);
+                    }
                     Err(JobError::Lost(_) | JobError::Released(_)) => {}
                     Err(error) => result = Err(error),
                 },
@@ -130,10 +137,14 @@ impl Storage {
         (jobs, result)
     }
 
-    async fn load_shared_job(&self, entry: JobEntry) -> Result<Arc<SharedJob>, JobError> {
+    /// The inner result is an error if the job may lack awaited steps. It is then not cached.
+    async fn load_shared_job(
+        &self,
+        entry: JobEntry,
+    ) -> Result<(Arc<SharedJob>, Result<(), JobError>), JobError> {
         let Description { graph, hashes } = self.load_job_description(&entry).await?;
         let answers = self.load_stored_report(&entry).await?.outputs;
-        let steps = self.run_in_place(hashes.len(), || {
+        let mut steps = self.run_in_place(hashes.len(), || {
             let answered = answers.iter().filter(|answer| answer.get_result().is_some());
             let mut steps: Set<Hash> = answered.map(|answer| answer.computation).collect();
             let mut is_shared = vec![false; hashes.len()];
@@ -149,8 +160,12 @@ impl Storage {
             }
             steps
         });
-        let job = Arc::new(SharedJob { entry, steps, objects: Default::default() });
-        Ok(self.shared_jobs.lock().entry(job.entry.id).or_insert(job).clone())
+        let completeness = self.add_awaited_steps(&graph, &hashes, &mut steps).await;
+        let mut job = Arc::new(SharedJob { entry, steps, objects: Default::default() });
+        if completeness.is_ok() {
+            job = self.shared_jobs.lock().entry(job.entry.id).or_insert(job).clone();
+        }
+        Ok((job, completeness))
     }
 
     pub(crate) fn evict_unshared_jobs(&self) {

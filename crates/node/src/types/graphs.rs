@@ -1,6 +1,6 @@
 //! Lists the outputs and the stored objects of a graph.
 
-use hashfold_model::{Edge, Graph, Hash, Kind, Set, StepIndex};
+use hashfold_model::{Edge, Graph, Hash, Kind, Map, Set, StepIndex, rules};
 use hashfold_scheduler::ValueId;
 
 /// The objects that the steps of `graph` name, other than its literals, with their indexes. Any
@@ -31,4 +31,25 @@ fn select_named_objects<'a>(
     let literals: Set<Hash> = graph.literals().iter().map(|b| Kind::Blob.hash_bytes(b)).collect();
     let objects = (0..).zip(graph.objects().iter().copied());
     objects.filter(move |(index, hash)| is_named[*index as usize] && !literals.contains(hash))
+}
+
+/// `values` has results by computation hash. Returns `None` if it lacks a demand of `step`.
+pub(crate) fn resolve_step_key(
+    graph: &Graph,
+    hashes: &[Hash],
+    values: &Map<Hash, Hash>,
+    step: StepIndex,
+) -> Option<Hash> {
+    let resolve_edge = |edge: &Edge| {
+        let target = edge.get_target() as usize;
+        let hash = match edge {
+            Edge::Object(_) | Edge::Reference(_) => graph.objects()[target],
+            Edge::Strict(_) | Edge::Shallow(_) => *values.get(&hashes[target])?,
+            Edge::Lazy(_) => hashes[target],
+        };
+        Some(rules::resolve_argument(*edge, hash))
+    };
+    let arguments: Vec<_> =
+        graph.get_edges(step).iter().map(resolve_edge).collect::<Option<_>>()?;
+    Some(graph.get_operation(step).compute_hash(arguments.into_iter(), &mut Vec::new()))
 }

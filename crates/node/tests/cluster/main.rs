@@ -46,6 +46,7 @@ mod rollbacks;
 mod sampled_checks;
 mod serial_hops;
 mod shared_awaits;
+mod shares;
 mod slow_nodes;
 mod stale_waits;
 mod static_graphs;

@@ -89,6 +89,8 @@ pub struct Partition {
     pub literals: Vec<(u32, Bytes)>,
     /// A payment covers a step's ancestors, which may be in any partition.
     pub paid_steps: Vec<StepIndex>,
+    /// Those that only a paid consumer makes free.
+    pub implied_steps: Vec<StepIndex>,
     /// The unpaid steps that are known to finish, and so need no limits.
     pub unlimited_steps: Vec<StepIndex>,
     pub(crate) sampling: Sampling,

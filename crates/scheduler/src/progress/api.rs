@@ -56,6 +56,15 @@ impl Progress {
         self.dependencies.apply_payment(step);
     }
 
+    /// Makes these resolved keys free. Call it before `open_ledger`.
+    pub fn exempt_keys(&mut self, keys: Vec<Hash>) {
+        self.billing.exempt_keys = keys;
+    }
+
+    pub fn revoke_implied_payments(&mut self) {
+        self.dependencies.revoke_implied_payments();
+    }
+
     pub fn inherit_durability(&mut self, inheritance: &Inheritance) {
         self.dependencies.inherit_durability(inheritance);
     }

@@ -19,6 +19,8 @@ pub(super) struct Billing {
     ledger: Ledger,
     /// Those of an earlier owner, for `open_ledger`.
     pub adopted_blocks: Option<BlockStatements>,
+    /// Free resolved keys, for `open_ledger`. A run that has any is not split.
+    pub exempt_keys: Vec<Hash>,
     /// The settled steps that are paid for.
     paid_step_count: u64,
 }
@@ -32,6 +34,7 @@ impl Billing {
                 dependencies.topology.order().len().saturating_sub(self.paid_step_count as usize);
             let budget = dependencies.context.budget.filter(|_| !dependencies.has_shared_budget);
             self.ledger = Ledger::new(budget, seed, 2 * unpaid_count);
+            self.exempt_keys.iter().for_each(|key| self.ledger.exempt_key(*key));
             self.ledger.has_whole_costs = dependencies.context.requires_whole_costs;
             self.ledger.open_blocks(dependencies.steps.len(), self.adopted_blocks)
         });

@@ -2,6 +2,7 @@
 
 use super::Progress;
 use super::boundary::Boundary;
+use super::dependencies::Precedent;
 use crate::partition::SealedCharges;
 use crate::{
     Acknowledgement, DemandLevel, Epoch, OwnerMessage, Partition, PartitionIndex, PlacementPolicy,
@@ -37,7 +38,12 @@ impl Progress {
         }
         partition.literals.into_iter().for_each(|(index, bytes)| run.set_literal(index, bytes));
         partition.unlimited_steps.into_iter().for_each(|step| run.lift_limits(step));
-        partition.paid_steps.into_iter().for_each(|step| run.apply_payment(step));
+        // The root has decided which demands of these are paid.
+        for (steps, precedent) in
+            [(partition.implied_steps, Precedent::Implied), (partition.paid_steps, Precedent::Paid)]
+        {
+            steps.into_iter().for_each(|step| run.dependencies.steps[step].precedent = precedent);
+        }
         run
     }
 

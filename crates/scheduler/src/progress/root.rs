@@ -25,10 +25,10 @@ pub(super) struct RootState {
 impl Progress {
     /// Makes `update_plan` hold back a first plan of `min_step_count` steps or more, for
     /// [`Self::split_run`] or [`Self::assign_held_plan`]. A nested run needs one list of its keys,
-    /// so it holds none, and neither does a check.
+    /// so it holds none, and neither does a check or a run with exempt keys.
     pub fn hold_first_plan(&mut self, min_step_count: usize) {
-        self.placement.partition.min_held_step_count =
-            self.is_splittable().then_some(min_step_count);
+        let may_split = self.is_splittable() && self.billing.exempt_keys.is_empty();
+        self.placement.partition.min_held_step_count = may_split.then_some(min_step_count);
     }
 
     /// The steps of the held plan, in the planner's order.
@@ -107,6 +107,7 @@ impl Progress {
             match self.dependencies.steps[*global].precedent {
                 Precedent::None => {}
                 Precedent::Finished => partition.unlimited_steps.push(step),
+                Precedent::Implied => partition.implied_steps.push(step),
                 Precedent::Paid => partition.paid_steps.push(step),
             }
         }

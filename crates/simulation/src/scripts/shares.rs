@@ -31,7 +31,10 @@ impl Client {
             let changing = self.call(|node| async move {
                 let result = match is_added {
                     true => node.retention.share_job(share, revision).await,
-                    false => node.retention.unshare_job(share, revision).await.map(drop),
+                    false => {
+                        let revision = revision.map(|revision| (share.owner, revision));
+                        node.retention.unshare_job(share, revision).await.map(drop)
+                    }
                 };
                 match result {
                     Err(JobError::Refused(_)) => Ok(false),

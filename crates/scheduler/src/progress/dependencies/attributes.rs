@@ -42,6 +42,8 @@ pub(crate) enum Precedent {
     None,
     /// It had an outcome, so it needs no limits.
     Finished,
+    /// A paid step demands it, so its recomputation is free.
+    Implied,
     Paid,
 }
 

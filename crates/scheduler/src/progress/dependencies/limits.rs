@@ -27,7 +27,26 @@ impl Dependencies {
     /// Notes that the tenant has paid for `step`, and therefore for the steps that it demands.
     /// Call it before `apply_record`.
     pub fn apply_payment(&mut self, step: StepIndex) {
-        self.raise_precedent(step, Precedent::Paid);
+        self.raise_precedent(step, Precedent::Implied);
+        self.steps[step].precedent = Precedent::Paid;
+    }
+
+    /// Makes each step unpaid that has only an implied payment, and is an output or has an unpaid
+    /// consumer. A share may have made it free when its paid consumer ran. Call it before `apply_record`.
+    pub fn revoke_implied_payments(&mut self) {
+        // A partition lacks the consumers of its exports, so its root has decided.
+        if self.context.is_partitioned {
+            return;
+        }
+        for step in self.topology.clone().order().iter().rev().copied() {
+            let (state, consumers) = (&self.steps[step], self.topology.get_consumers(step));
+            if state.precedent == Precedent::Implied
+                && !state.is_settled()
+                && (state.is_output() || consumers.iter().any(|step| !self.steps[*step].is_paid()))
+            {
+                self.steps[step].precedent = Precedent::Finished;
+            }
+        }
     }
 
     fn raise_precedent(&mut self, step: StepIndex, precedent: Precedent) {

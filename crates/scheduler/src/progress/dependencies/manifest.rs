@@ -59,6 +59,7 @@ impl Dependencies {
             let state = &self.steps[step];
             let is_included = state.is_settled()
                 && state.cause.is_none()
+                && state.precedent != Precedent::Implied
                 && !is_withheld(step)
                 && self.graph.iterate_demands(step).all(|input| entries[input as usize].is_some());
             let create_entry = |(value, executor): (&Location, NodeIndex)| {

@@ -83,7 +83,7 @@ impl StepState {
     }
 
     pub fn is_paid(&self) -> bool {
-        self.precedent == Precedent::Paid
+        self.precedent >= Precedent::Implied
     }
 
     pub fn is_persisted(&self) -> bool {

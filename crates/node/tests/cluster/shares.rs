@@ -1,0 +1,194 @@
+//! What a share makes free, and what its recipient keeps.
+
+use crate::deletion::{create_directory, delete_object, get_hash};
+use crate::harness::{Cluster, TENANT, create_step, parse_graph};
+use crate::partitioned_jobs::partition_every_job;
+use hashfold_control::Share;
+use hashfold_model::{Hash, JobId, Object, TenantId};
+use hashfold_node::{AnswerStatus, JobError, JobOptions, RefUpdate};
+use serde_json::{Value, json};
+use std::time::Duration;
+use tokio::time::sleep;
+
+/// Another tenant uploads `objects`, runs `lines`, and shares that job with `TENANT`.
+async fn share_lines(cluster: &Cluster, objects: Vec<Object>, lines: &[Value]) -> Share {
+    let (node, owner, job) =
+        (cluster.get_gateway(), cluster.create_tenant("owner").await, JobId([200; 16]));
+    node.replication().store_objects(owner, 0, objects).await.unwrap();
+    let description = parse_graph(lines).encode().into();
+    node.jobs.submit_job(owner, job, description, JobOptions::default()).await.unwrap();
+    node.jobs.wait_for_report(owner, job).await.unwrap();
+    let share = Share { owner, job, recipient: TENANT, expires_at_ms: None };
+    node.retention.share_job(share, None).await.unwrap();
+    share
+}
+
+async fn count_executions(cluster: &mut Cluster, lines: &[Value]) -> u64 {
+    cluster.run_checked(lines).await.status.totals.execution_count
+}
+
+async fn evaluate_step(cluster: &Cluster, tenant: TenantId, computation: Hash) -> AnswerStatus {
+    let jobs = &cluster.get_gateway().jobs;
+    let scope = jobs.select_step_scope(tenant, computation).await.unwrap();
+    jobs.verify_step(scope, computation, true).await.unwrap().status
+}
+
+fn create_awaiting_step(name: &str, thunks: &[&str]) -> Value {
+    json!({"name": name, "procedure": "recursion", "args": ["try"], "thunks": thunks})
+}
+
+#[tokio::test(start_paused = true)]
+async fn awaited_steps_are_shared_and_unused_thunks_are_not() {
+    let mut cluster = Cluster::start(5).await;
+    let mut lines = vec![
+        cluster.upload_module("toolbox").await,
+        cluster.upload_module("recursion").await,
+        create_step("unused", "toolbox", "sum 1", &[]),
+        create_step("calls", "recursion", "countdown 3", &[]),
+        create_step("length", "toolbox", "length", &["calls"]),
+        json!({"name": "digit", "select": "length", "offset": 0, "length": 1}),
+        create_awaiting_step("inner", &["digit"]),
+    ];
+    let awaited_lines = [&lines[..2], &lines[3..]].concat();
+    lines.push(create_awaiting_step("output", &["inner", "unused"]));
+    let owner = share_lines(&cluster, Vec::new(), &lines).await.owner;
+    let get_price =
+        |cluster: &Cluster| cluster.get_gateway().control().get_tenant(owner).unwrap().totals.price;
+    let (hashes, price) = (parse_graph(&lines).compute_hashes(), get_price(&cluster));
+    assert_eq!(evaluate_step(&cluster, TENANT, hashes[0]).await, AnswerStatus::NotFound);
+    for computation in &hashes[1..] {
+        let status = evaluate_step(&cluster, TENANT, *computation).await;
+        assert!(matches!(status, AnswerStatus::Ok(_)), "{computation}: {status:?}");
+    }
+    assert_eq!(get_price(&cluster), price);
+    assert_eq!(count_executions(&mut cluster, &awaited_lines).await, 0);
+    assert_eq!(count_executions(&mut cluster, &lines[..3]).await, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn paid_descendant_does_not_keep_an_unshared_step_free() {
+    for configure in [partition_every_job as fn(&mut _), |_| {}] {
+        let mut cluster = Cluster::start_with_options(5, configure).await;
+        let mut lines = vec![
+            cluster.upload_module("toolbox").await,
+            create_step("source", "toolbox", "sum 1", &[]),
+            create_step("shared", "toolbox", "sum 10", &["source"]),
+        ];
+        let share = share_lines(&cluster, Vec::new(), &lines).await;
+        lines.push(create_step("paid", "toolbox", "sum 100", &["shared"]));
+        assert_eq!(count_executions(&mut cluster, &lines).await, 1);
+        cluster.get_gateway().retention.unshare_job(share, None).await.unwrap();
+
+        lines.push(create_step("next", "toolbox", "sum 1000", &["paid"]));
+        assert_eq!(count_executions(&mut cluster, &lines).await, 1, "no shared step is needed");
+        lines.push(create_step("variation", "toolbox", "sum 10000", &["shared"]));
+        assert_eq!(count_executions(&mut cluster, &lines).await, 3);
+        lines.push(create_step("last", "toolbox", "sum 100000", &["source"]));
+        assert_eq!(count_executions(&mut cluster, &lines).await, 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn shared_step_that_the_recipient_awaits_is_free_until_the_share_ends() {
+    for configure in [partition_every_job as fn(&mut _), |_| {}] {
+        let mut cluster = Cluster::start_with_options(5, configure).await;
+        let shared_lines = [
+            cluster.upload_module("toolbox").await,
+            cluster.upload_module("recursion").await,
+            create_step("squares", "recursion", "await-all 3", &[]),
+            create_step("shared", "toolbox", "increment", &["squares"]),
+        ];
+        let create_lines = |salt: &str| {
+            let mut lines = shared_lines.to_vec();
+            for name in (0..20).map(|index| format!("{salt}-{index}")) {
+                let salt = format!("salt-{name}");
+                lines.push(create_step(&salt, "toolbox", &format!("echo {salt}"), &[]));
+                lines.push(create_awaiting_step(&name, &["shared", &salt]));
+            }
+            lines
+        };
+        let share = share_lines(&cluster, Vec::new(), &shared_lines).await;
+        assert_eq!(count_executions(&mut cluster, &create_lines("first")).await, 20);
+        cluster.get_gateway().retention.unshare_job(share, None).await.unwrap();
+        assert_eq!(count_executions(&mut cluster, &create_lines("second")).await, 25);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn step_that_the_owner_had_through_a_share_is_free() {
+    let mut cluster = Cluster::start(5).await;
+    let lines =
+        [cluster.upload_module("toolbox").await, create_step("source", "toolbox", "sum 1", &[])];
+    let create_lines =
+        |command| [&lines[..], &[create_step("a", "toolbox", command, &["source"])]].concat();
+    share_lines(&cluster, Vec::new(), &lines).await;
+    let job = cluster.run_lines(&create_lines("sum 10")).await.status.job;
+    let (node, recipient) = (cluster.get_gateway(), cluster.create_tenant("third").await);
+    let share = Share { owner: TENANT, job, recipient, expires_at_ms: None };
+    node.retention.share_job(share, None).await.unwrap();
+    let (job, description) = (JobId([201; 16]), parse_graph(&create_lines("sum 20")).encode());
+    node.jobs.submit_job(recipient, job, description.into(), JobOptions::default()).await.unwrap();
+    let report = node.jobs.wait_for_report(recipient, job).await.unwrap();
+    assert_eq!(report.status.totals.execution_count, 1);
+}
+
+/// Shares a job on a blob that `TENANT` lacks. Returns the blob, and the lines of the job's objects.
+async fn share_blob(cluster: &mut Cluster) -> (Object, [Value; 2]) {
+    let blob = Object::from_blob("confidential");
+    let line = json!({"name": "blob", "hash": blob.handle().hash});
+    let objects = [cluster.upload_module("toolbox").await, line];
+    share_lines(cluster, vec![blob.clone()], &append_consumer(&objects, "owner")).await;
+    (blob, objects)
+}
+
+fn append_consumer(objects: &[Value], text: &str) -> Vec<Value> {
+    [objects, &[create_step("a", "toolbox", &format!("concatenate {text}"), &["blob"])]].concat()
+}
+
+#[tokio::test(start_paused = true)]
+async fn shared_input_is_never_unknown_during_a_release() {
+    let mut cluster = Cluster::start(5).await;
+    let (_, objects) = share_blob(&mut cluster).await;
+    cluster.disks.iter().for_each(|disk| disk.set_sync_latency(Duration::from_millis(2)));
+    let (node, mut retry_count) = (cluster.get_gateway().clone(), 0);
+    for delay_ms in 0..40 {
+        let lines = append_consumer(&objects, &format!("previous-{delay_ms}"));
+        let (previous_job, job) =
+            (cluster.run_lines(&lines).await.status.job, JobId([100 + delay_ms; 16]));
+        let graph = parse_graph(&append_consumer(&objects, &format!("next-{delay_ms}")));
+        let submit_job =
+            || node.jobs.submit_job(TENANT, job, graph.encode().into(), JobOptions::default());
+        let submitting = async {
+            sleep(Duration::from_millis(delay_ms.into())).await;
+            submit_job().await
+        };
+        let (release, mut result) =
+            tokio::join!(node.retention.release_job(TENANT, previous_job), submitting);
+        release.unwrap();
+        if let Err(JobError::Unavailable(_)) = result {
+            retry_count += 1;
+            result = submit_job().await;
+        }
+        assert!(result.is_ok(), "delay_ms = {delay_ms}: {result:?}");
+        cluster.wait_for_report(job).await;
+        node.retention.release_job(TENANT, job).await.unwrap();
+    }
+    assert!(retry_count > 0, "no submission overlapped the removal");
+}
+
+#[tokio::test(start_paused = true)]
+async fn tree_does_not_make_its_borrowed_entry_an_upload() {
+    let mut cluster = Cluster::start(5).await;
+    let (blob, objects) = share_blob(&mut cluster).await;
+    cluster.run_lines(&append_consumer(&objects, "recipient")).await;
+    let (node, tree) = (cluster.get_gateway(), create_directory(&[blob]).pop().unwrap());
+    let assert_ref_is_refused = async |hash| {
+        let update = RefUpdate { name: "copy".into(), hash, if_version: None, request_id: 1 };
+        let result = node.retention.set_ref(TENANT, update).await;
+        assert!(matches!(result, Err(JobError::Refused(_))), "{result:?}");
+    };
+    node.retention.upload_objects(TENANT, vec![(tree.clone(), 0)]).await.unwrap();
+    assert_ref_is_refused(tree.handle().hash).await;
+    delete_object(node, tree.handle().hash).await;
+    assert_ref_is_refused(get_hash(&objects[1])).await;
+}
