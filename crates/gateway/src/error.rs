@@ -141,6 +141,9 @@ impl From<StoreError> for ApiError {
             StoreError::Body(cause) if cause.kind() == std::io::ErrorKind::FileTooLarge => {
                 Self::new(ErrorCode::TooLarge, cause)
             }
+            StoreError::Body(cause) if cause.kind() == std::io::ErrorKind::TimedOut => {
+                Self::new(ErrorCode::Unavailable, &error)
+            }
             StoreError::Body(_) => Self::from_invalid_input(error),
         }
     }

@@ -1,6 +1,6 @@
 //! The limits on unfinished jobs, which `Start` enforces and a node checks beforehand.
 
-use crate::{JobEntry, JobSpec, Rejection, Tenant};
+use crate::{JobEntry, JobSpec, Quotas, Rejection, Tenant};
 use hashfold_model::{Map, SharedLimit, wire};
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +15,8 @@ pub struct SpecOptions<'a> {
     pub queued_step_count: Option<u64>,
     /// What counts toward the monthly limit until the job finishes. `None` without a budget.
     pub reserved_credits: Option<u64>,
+    /// The tenant's quotas do not refuse the job. The cluster's limit on jobs still does.
+    pub is_exempt_from_quotas: bool,
     /// Opaque to the control log.
     pub settings: &'a [u8],
 }
@@ -29,8 +31,8 @@ impl JobSpec {
     pub fn decode_options(&self) -> SpecOptions<'_> {
         let convert_version_4 = |(count, settings)| SpecOptions {
             queued_step_count: Some(count),
-            reserved_credits: None,
             settings,
+            ..SpecOptions::default()
         };
         wire::decode_versioned(OPTIONS_FORMAT_VERSION, &self.options)
             .or_else(|_| wire::decode_versioned(4, &self.options).map(convert_version_4))
@@ -43,7 +45,7 @@ impl Tenant {
     /// with their queued steps. A job without a `step_count` has only the quota on jobs.
     pub fn check_job_limits<'a>(
         &self,
-        step_count: Option<u64>,
+        (step_count, is_exempt): (Option<u64>, bool),
         jobs: impl Iterator<Item = (&'a JobEntry, u64)>,
         tenant_count: u64,
     ) -> Result<(), Rejection> {
@@ -55,13 +57,14 @@ impl Tenant {
             }
         }
         let job_count = job_counts.get(&self.id).copied().unwrap_or(0);
-        if let Some(limit) = self.quotas.unfinished_job_count.filter(|n| job_count >= (*n).into()) {
+        let quotas = if is_exempt { &Quotas::default() } else { &self.quotas };
+        if let Some(limit) = quotas.unfinished_job_count.filter(|n| job_count >= (*n).into()) {
             return Err(Rejection::QuotaExceeded { limit });
         }
         if step_count.is_none() {
             return Ok(());
         }
-        if let Some(limit) = self.quotas.queued_step_count.filter(|limit| queued_count > *limit) {
+        if let Some(limit) = quotas.queued_step_count.filter(|limit| queued_count > *limit) {
             return Err(Rejection::TooManyQueuedSteps { step_count: queued_count, limit });
         }
         let job_limit = SharedLimit { capacity: MAX_UNFINISHED_JOB_COUNT, tenant_count };

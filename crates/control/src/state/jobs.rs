@@ -219,8 +219,9 @@ impl<R: Records> Transaction<'_, R> {
         let tenant = state.get_tenant(spec.tenant)?;
         let jobs = (state.unfinished_jobs.values())
             .map(|job| (&**job, job.spec.decode_options().queued_step_count.unwrap_or(0)));
-        let step_count = spec.decode_options().queued_step_count;
-        tenant.check_job_limits(step_count, jobs, state.tenants.len() as u64)?;
+        let options = spec.decode_options();
+        let request = (options.queued_step_count, options.is_exempt_from_quotas);
+        tenant.check_job_limits(request, jobs, state.tenants.len() as u64)?;
         state.check_monthly_limit(&spec)?;
         let key = derive_tenant_job_key(tenant.id, tenant.job_count);
         let record = Record { log_index: self.log_index, value: Value::TenantJob(id) };

@@ -3,7 +3,7 @@
 use super::Jobs;
 use crate::services::STEP_STATE_BYTES;
 use crate::types::{JobError, JobOptions, JobSettings, RETRY_AFTER};
-use hashfold_control::{ControlError, JobEntry, Rejection};
+use hashfold_control::{ControlError, JobEntry, JobSpec, Rejection};
 use hashfold_model::{JobId, SharedLimit, TenantId};
 
 /// Bounds a coordinator's memory. A single job is limited only by `check_graph_memory`.
@@ -63,18 +63,25 @@ impl Jobs {
         tenant: TenantId,
         job: JobId,
         step_count: u64,
+        is_exempt: bool,
     ) -> Result<(), JobError> {
         let check_limits = || {
             let Some(tenant) = self.control.get_tenant(tenant) else { return Ok(()) };
-            if let Some(quota) = tenant.quotas.queued_step_count.filter(|n| step_count > *n) {
+            if let Some(quota) =
+                tenant.quotas.queued_step_count.filter(|n| !is_exempt && step_count > *n)
+            {
                 return Err(JobError::TooLarge(format!(
                     "the job has {step_count} steps; the quota queued_step_count is {quota}"
                 )));
             }
             let jobs = self.control.list_unfinished_jobs();
             let jobs = jobs.iter().map(|entry| (&**entry, count_queued_steps(entry)));
-            (tenant.check_job_limits(Some(step_count), jobs, self.control.count_tenants()))
-                .map_err(|rejection| ControlError::Rejected(rejection).into())
+            (tenant.check_job_limits(
+                (Some(step_count), is_exempt),
+                jobs,
+                self.control.count_tenants(),
+            ))
+            .map_err(|rejection| ControlError::Rejected(rejection).into())
         };
         if check_limits().is_ok() {
             return Ok(());
@@ -111,10 +118,22 @@ impl Jobs {
             Err(rejection) => Err(ControlError::Rejected(rejection).into()),
         }
     }
+
+    /// If the monthly limit set the budget of `spec`, and other jobs have taken credits since, returns
+    /// `spec` with the credits that are free now. A large job's submission may outlast many of them.
+    pub(super) fn lower_monthly_budget(&self, job: JobId, spec: &JobSpec) -> Option<JobSpec> {
+        let mut settings = JobSettings::from_spec(job, spec);
+        let balance = self.control.get_monthly_balance(spec.tenant, spec.submitted_at_ms);
+        let budget = balance.grant_budget(None).ok()??;
+        (settings.options.has_monthly_budget && budget < settings.options.budget?).then(|| {
+            settings.options.budget = Some(budget);
+            settings.update_spec(spec)
+        })
+    }
 }
 
-/// Makes a rejected `Start` retryable if the monthly limit set the budget in `options`. The credits
-/// have fallen since, and a repeated submission gets a smaller budget.
+/// Makes a rejected `Start` retryable if the monthly limit set the budget in `options`. Other
+/// jobs have taken all free credits since, and may return some.
 pub(super) fn convert_start_error(error: JobError, options: &JobOptions) -> JobError {
     match error {
         JobError::MonthlyLimitReached(_) if options.has_monthly_budget => {

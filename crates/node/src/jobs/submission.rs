@@ -12,7 +12,7 @@ use crate::storage::{Description, InputConfirmation, ObjectStatus};
 use crate::types::{JobError, JobOptions, JobSettings, list_stored_objects};
 use bytes::Bytes;
 use futures::future::{BoxFuture, FutureExt, OptionFuture};
-use hashfold_control::{Attachment, Command, JobSpec, MAX_INLINE_BYTES};
+use hashfold_control::{Attachment, Command, ControlError, JobSpec, MAX_INLINE_BYTES, Rejection};
 use hashfold_model::{Coverage, Graph, Hash, JobId, Kind, StepOrigins, TenantId, WriteCondition};
 use hashfold_replication::UploadContents;
 use hashfold_scheduler::RunContext;
@@ -193,7 +193,7 @@ impl Jobs {
             && encoding.clone().now_or_never().is_some_and(is_inline);
         tracing::debug!(%job, "decoded the description");
         let step_count = graph.labels().len().max(graph.step_count()) as u64;
-        self.check_job_quota(tenant, job, step_count).await?;
+        self.check_job_quota(tenant, job, step_count, options.is_evaluation).await?;
         let options = self.apply_monthly_limit(tenant, job, options).await?;
         let _admission = self.admit_job(tenant, step_count)?;
         let guard = RemovalGuard::new(&self.retention, tenant);
@@ -352,9 +352,7 @@ impl Jobs {
     fn update_removal_epoch(&self, job: JobId, spec: &mut JobSpec, removal_epoch: u64) {
         let mut settings = JobSettings::from_spec(job, spec);
         settings.options.removal_epoch = removal_epoch;
-        let options =
-            settings.encode(spec.decode_options().queued_step_count.unwrap_or_default()).into();
-        let updated_spec = JobSpec { options, ..spec.clone() };
+        let updated_spec = settings.update_spec(spec);
         if let Some((prepared_spec, _)) = self.prepared.lock().get_mut(&job)
             && prepared_spec == spec
         {
@@ -366,7 +364,7 @@ impl Jobs {
     async fn commit_start(
         &self,
         (job, parent): (JobId, Option<JobId>),
-        spec: JobSpec,
+        mut spec: JobSpec,
         preparation: Preparation,
         guard: RemovalGuard,
         mut hashes: Vec<Hash>,
@@ -379,14 +377,14 @@ impl Jobs {
         hashes.extend(description_hash);
         self.prepared.lock().insert(job, (spec.clone(), preparation));
         let coverage = hashes.is_empty().then_some(Coverage::Empty);
-        let command = Command::Start { job, spec, coordinator: self.index, coverage };
         let update_commands = |commands: &mut [Command], removal_epoch| {
             if let [Command::Start { spec, .. }] = commands {
                 self.update_removal_epoch(job, spec, removal_epoch);
             }
         };
         let result = loop {
-            let commands = vec![command.clone()];
+            let (coordinator, coverage) = (self.index, coverage.clone());
+            let commands = vec![Command::Start { job, spec: spec.clone(), coordinator, coverage }];
             let proposal =
                 self.retention.propose_root(guard, &hashes, parent, commands, update_commands);
             match proposal.await {
@@ -405,6 +403,15 @@ impl Jobs {
                         break Err(error);
                     }
                 }
+                // The plan has the earlier budget, so the job's coordinator makes another.
+                Ok(Err(
+                    error @ ControlError::Rejected(
+                        Rejection::MonthlyCreditsReserved | Rejection::MonthlyLimitReached { .. },
+                    ),
+                )) => match self.lower_monthly_budget(job, &spec) {
+                    Some(lowered_spec) => spec = lowered_spec,
+                    None => break Err(error.into()),
+                },
                 result => break result.and_then(|applied| Ok(applied.map(drop)?)),
             }
         };

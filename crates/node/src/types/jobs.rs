@@ -94,7 +94,7 @@ pub struct JobOptions {
     pub execute_twice: bool,
     /// The job stops once its price exceeds this, and is charged no more.
     pub budget: Option<u64>,
-    /// Set only by the node, for the evaluation of an earlier step. No storage quota refuses it.
+    /// Set only by the node, for the evaluation of an earlier step. No quota refuses it.
     pub is_evaluation: bool,
     /// The job is accepted before it finishes, so that its results outlast a minority too.
     pub requires_acceptance: bool,
@@ -154,9 +154,19 @@ pub(crate) struct JobSettings {
 impl JobSettings {
     pub fn encode(&self, queued_step_count: u64) -> Vec<u8> {
         let settings = &wire::encode_versioned(SETTINGS_FORMAT_VERSION, self);
-        let reserved_credits = self.options.get_reserved_credits();
-        SpecOptions { queued_step_count: Some(queued_step_count), reserved_credits, settings }
-            .encode()
+        let options = SpecOptions {
+            queued_step_count: Some(queued_step_count),
+            reserved_credits: self.options.get_reserved_credits(),
+            is_exempt_from_quotas: self.options.is_evaluation,
+            settings,
+        };
+        options.encode()
+    }
+
+    /// `spec` with these settings.
+    pub fn update_spec(&self, spec: &JobSpec) -> JobSpec {
+        let options = self.encode(spec.decode_options().queued_step_count.unwrap_or_default());
+        JobSpec { options: options.into(), ..spec.clone() }
     }
 
     /// Whether the job started in store format 1, whose deletions left no tombstones.

@@ -4,9 +4,9 @@ use crate::harness::{Cluster, TENANT, create_step, parse_graph};
 use crate::tokens::{OPERATOR_TOKEN, apply_on_all_nodes, open_gateway, send_request};
 use axum::{body::Body, http::StatusCode};
 use futures::future::join_all;
-use hashfold_control::{Command, Quotas};
+use hashfold_control::{Command, Quotas, RetentionCommand};
 use hashfold_model::{Graph, GraphBuilder, Hash, JobId, Kind, NodeIndex};
-use hashfold_node::{JobError, JobOptions};
+use hashfold_node::{AnswerStatus, JobError, JobOptions};
 use serde_json::{Value, json};
 use std::time::Duration;
 use tokio::time::sleep;
@@ -169,7 +169,7 @@ async fn concurrent_jobs_reserve_no_more_than_the_monthly_limit() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn job_without_a_budget_may_retry_if_the_credits_fall_during_its_submission() {
+async fn job_without_a_budget_may_retry_if_the_credits_run_out_during_its_submission() {
     let (cluster, toolbox) = start_idle_cluster().await;
     let set_limit = |limit| {
         apply_on_all_nodes(
@@ -186,9 +186,65 @@ async fn job_without_a_budget_may_retry_if_the_credits_fall_during_its_submissio
     cluster.network.limit_link(3, 200_000);
     let lower_limit = async {
         sleep(Duration::from_millis(200)).await;
-        set_limit(50).await
+        set_limit(0).await
     };
     let (result, ()) = tokio::join!(biased; submit(), lower_limit);
     assert!(matches!(result, Err(JobError::OverQuota(_))), "{result:?}");
+    set_limit(50).await;
     submit().await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn job_quotas_do_not_refuse_a_verification() {
+    let mut cluster = Cluster::start(5).await;
+    let graph = create_chain(&cluster.upload_module("toolbox").await, 10);
+    let job = cluster.submit_graph(&graph, JobOptions::default()).await;
+    cluster.wait_for_report(job).await;
+    for quotas in [
+        Quotas { queued_step_count: Some(5), ..Quotas::default() },
+        Quotas { unfinished_job_count: Some(0), ..Quotas::default() },
+    ] {
+        set_quotas(&cluster, quotas).await;
+        assert!(submit_job(&cluster, (0, 1000), &graph, JobOptions::default()).await.is_err());
+        let (jobs, computation) = (&cluster.get_gateway().jobs, graph.compute_hashes()[8]);
+        let status = jobs.verify_step(TENANT, computation, true).await.unwrap().status;
+        assert!(matches!(status, AnswerStatus::Ok(_)), "{status:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn payment_during_a_submission_without_a_budget_only_lowers_its_budget() {
+    let mut cluster = Cluster::start(5).await;
+    let toolbox = cluster.upload_module("toolbox").await;
+    let recursion = cluster.upload_module("recursion").await;
+    apply_on_all_nodes(&cluster, Command::SetMonthlyLimit { tenant: TENANT, limit: Some(8) }).await;
+    // The submission reads the free credits, and then waits for this removal of its module.
+    let (control, id) = (cluster.get_gateway().control(), 1 << 32);
+    let hashes = vec![crate::deletion::get_hash(&toolbox)];
+    let command = RetentionCommand::BeginRemoval { id, last_epoch: 0, hashes };
+    control.propose(Command::Retention(TENANT, command)).await.unwrap();
+    let paying = async {
+        sleep(Duration::from_secs(1)).await;
+        let graph = parse_graph(&[recursion, create_step("a", "recursion", "square 2", &[])]);
+        let options = JobOptions { budget: Some(1), ..JobOptions::default() };
+        submit_job(&cluster, (0, 1), &graph, options).await.unwrap();
+        cluster.wait_for_report(JobId(1_u128.to_le_bytes())).await;
+        let command = RetentionCommand::EndRemoval { id, hashes: Vec::new(), jobs: Vec::new() };
+        control.propose(Command::Retention(TENANT, command)).await.unwrap();
+    };
+    let graph = create_chain(&toolbox, 10);
+    let submitting = submit_job(&cluster, (0, 2), &graph, JobOptions::default());
+    tokio::join!(submitting, paying).0.unwrap();
+    assert_eq!(cluster.wait_for_report(JobId(2_u128.to_le_bytes())).await.status.totals.price, 7);
+}
+
+#[tokio::test(start_paused = true)]
+async fn timeout_of_a_body_is_retryable() {
+    let cluster = Cluster::start(1).await;
+    for route in ["POST /v1/jobs", "PUT /v1/objects"] {
+        let body = Body::from_stream(futures::stream::pending::<std::io::Result<Vec<u8>>>());
+        let (status, text) =
+            send_request(open_gateway(&cluster, 0), OPERATOR_TOKEN, route, body).await;
+        assert_eq!(status, StatusCode::SERVICE_UNAVAILABLE, "{route}: {text}");
+    }
 }

@@ -98,7 +98,7 @@ async fn job_with_settings_of_an_unknown_version_waits_until_it_is_cancelled() {
     let (node, job) = (cluster.get_gateway(), JobId([9; 16]));
     let description = Attachment::Inline(parse_graph(&lines).encode().into());
     let options =
-        SpecOptions { queued_step_count: Some(3), reserved_credits: None, settings: &[200] };
+        SpecOptions { queued_step_count: Some(3), settings: &[200], ..SpecOptions::default() };
     let options = options.encode().into();
     let spec = JobSpec { tenant: TENANT, description, options, submitted_at_ms: 0 };
     let command = Command::Start { job, spec, coordinator: 0, coverage: None };
