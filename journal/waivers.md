@@ -53,7 +53,7 @@ Each copy ends with a nonce, and the second's is chosen so that its holders diff
 Lists are read only by a job that charges a key in a lost range, and only for payments before the last loss. Fingerprints are uniform,
 so one lost segment of a large cluster needs about 11 KB of each list.
 
-Payments of earlier releases have no list, and are compared by procedure. Keeping the graph reader for them would have covered only
+Payments of earlier releases have no list, and are compared by procedure until a summary replaces them. Keeping the graph reader for them would have covered only
 15 nights.
 
 The coordinator revokes the lists that no payment names once their job has ended, and the sweep collects them. Revoking at the rejection would
@@ -87,7 +87,7 @@ with different holders, so it outlasts the loss of three disks. These objects ar
 The sweep removes the list of a rejected settlement, unless its coordinator stops before the job ends.
 
 A payment without a readable list may include any key of its procedures, so their steps in the lost ranges are waived. That is permanent if
-an earlier release wrote the payment, if no node could store the list, or if both objects are lost.
+no node could store the list, if both objects are lost, or if an earlier release wrote the payment and the loss preceded its [summary](bugs/earlier-payment-waives-new-steps.md).
 
 If the cost of an unpaid memo hit is unreachable, the job starts again, once, and executes that step. A cost that is still unknown
 is not charged.

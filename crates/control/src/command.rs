@@ -239,6 +239,7 @@ pub enum Command {
     BeginGeneration {
         nonce: u32,
     },
+    SetKeySummary(TenantId, crate::KeySummary),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

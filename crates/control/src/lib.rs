@@ -66,6 +66,7 @@ pub use state::retention::{
 pub use state::{ConfirmedRepair, HolderDisk, LossRegistry, LossRegistryUpdate};
 pub use state::{DrainState, EpochToken, MembershipCommand};
 pub use state::{Faults, InvalidationVersion, NO_NODE, ReviewCommand};
+pub use state::{KeySummary, SummarySource};
 pub use state::{MonthlyBalance, SpecOptions};
 pub use state::{Payment, Settlement, StatementState, Verification};
 pub use state::{ProvisionalPayment, ProvisionalQueue, Refund};

@@ -73,6 +73,7 @@ pub enum Value {
     RefVersion(Box<crate::RefVersion>),
     /// An epoch in which a tenant got an object through a share.
     Borrowing(u64),
+    KeySummary(Box<crate::KeySummary>),
 }
 
 /// Names a tenant's row with the [`Value`] of the same name.
@@ -91,6 +92,7 @@ pub enum RetentionKey {
     RefRoot(u64),
     RefRequest(u128),
     Borrowing(Hash),
+    KeySummary(crate::SummarySource),
 }
 
 impl RetentionKey {

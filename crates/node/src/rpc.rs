@@ -354,3 +354,13 @@ pub struct Speed {
     /// The rate of each source of the node's reads, if it has made any.
     pub read_bytes_per_second: Option<u64>,
 }
+
+/// Scans a page of the receiver's step records. The reply has the prefix of each key that one of
+/// `tenants` has paid for, and the start of the next page. It is `None` if any may be missing.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ScanPaidKeys {
+    pub tenants: Vec<TenantId>,
+    pub start: Hash,
+}
+pub type PaidKeyPage = (Vec<(TenantId, u64)>, Option<Hash>);
+define_rpc!(ScanPaidKeys, 479, Option<PaidKeyPage>, Lane::Bulk);

@@ -14,6 +14,7 @@ mod generations;
 mod history;
 mod job_shares;
 mod jobs;
+mod key_summaries;
 mod lineage;
 mod loss_registry;
 mod membership;
@@ -41,6 +42,7 @@ pub use earlier_stability::EarlierStability;
 pub use generations::EpochToken;
 pub use history::{History, HistoryPoint};
 pub use job_shares::{Share, ShareCommand, Shares};
+pub use key_summaries::{KeySummary, SummarySource};
 pub use lineage::SkippedEpochs;
 pub use loss_registry::{HolderDisk, LossRegistry, LossRegistryUpdate};
 pub use membership::{Configuration, MemberState, Membership};
@@ -304,6 +306,7 @@ impl<'a, R: Records> Transaction<'a, R> {
                 self.state.confirm_handoffs(log_index, nodes)
             }
             Command::RecordDamage(disk) => self.state.record_damage(disk),
+            Command::SetKeySummary(tenant, summary) => self.set_key_summary(tenant, summary)?,
             Command::Refund(refund) => self.apply_refund(refund)?,
             Command::Cancel { job } => self.cancel_job(job)?,
             Command::RecordProgress { job, finished_step_count } => {

@@ -6,9 +6,9 @@ use crate::logging::LogError;
 use crate::types::JobError;
 use bytes::Bytes;
 use futures::future::join_all;
-use hashfold_control::MAX_INLINE_BYTES;
+use hashfold_control::{Command, KeySummary, MAX_INLINE_BYTES, SummarySource};
 use hashfold_model::{
-    ClusterView, Handle, HashRange, JobId, Kind, Location, Object, TenantId, wire,
+    ClusterView, Handle, HashRange, HashRangeSet, JobId, Kind, Location, Object, TenantId, wire,
 };
 use hashfold_replication::{Grant, TransferMeter};
 use serde::{Deserialize, Serialize};
@@ -37,6 +37,11 @@ pub(super) fn compute_fingerprint(key_prefix: u64) -> u64 {
     key_prefix >> (64 - 8 * FINGERPRINT_BYTES)
 }
 
+/// A key prefix that has `fingerprint`.
+pub(super) fn expand_fingerprint(fingerprint: u64) -> u64 {
+    fingerprint << (64 - 8 * FINGERPRINT_BYTES)
+}
+
 fn encode_fingerprints(mut key_prefixes: Vec<u64>) -> Vec<u8> {
     key_prefixes.sort_unstable();
     let mut bytes = Vec::with_capacity(key_prefixes.len() * FINGERPRINT_BYTES);
@@ -53,12 +58,12 @@ fn decode_fingerprints(bytes: &[u8]) -> Vec<u64> {
 
 /// Returns two copies with different sets of holders if possible, so that any three disks may be lost.
 /// Their nonces derive from `owner`, so that no other job's payment refers to them.
-fn create_copies(view: &ClusterView, owner: (TenantId, JobId), bytes: Vec<u8>) -> Vec<Object> {
+fn create_copies(view: &ClusterView, owner: impl Serialize, bytes: Vec<u8>) -> Vec<Object> {
     let select_holders = |object: &Object| {
         BTreeSet::from_iter(view.select_holders(object.handle().hash.get_prefix()))
     };
     let create_copy = |index: u8| {
-        let nonce = Kind::Blob.hash_bytes(&wire::encode(&(owner, index)));
+        let nonce = Kind::Blob.hash_bytes(&wire::encode(&(&owner, index)));
         Object::from_blob(Bytes::from([&bytes, &nonce.0[..NONCE_BYTES]].concat()))
     };
     let first = create_copy(0);
@@ -82,16 +87,44 @@ impl Billing {
         owner: (TenantId, JobId),
         key_prefixes: Vec<u64>,
     ) -> KeyList {
+        let start_revocation = |handles| {
+            let billing = self.clone();
+            self.tasks.spawn(async move {
+                billing.revoke_unused_copies(owner, handles).await.log_error("revoke a key list");
+            });
+        };
+        self.store_copies(owner, key_prefixes, start_revocation).await
+    }
+
+    /// Stores and logs the summary of `key_prefixes`. Equal summaries share their objects.
+    pub(super) async fn save_key_summary(
+        &self,
+        tenant: TenantId,
+        (source, last_log_index, ranges): (SummarySource, u64, HashRangeSet),
+        key_prefixes: Vec<u64>,
+    ) -> Result<(), JobError> {
+        let key_list = match self.store_copies(tenant, key_prefixes, drop).await {
+            KeyList::Absent => return Err(JobError::Unavailable("no node can store it".into())),
+            list => wire::encode(&list).into(),
+        };
+        let summary = KeySummary { source, last_log_index, ranges, key_list };
+        Ok(self.control.propose(Command::SetKeySummary(tenant, summary)).await.map(drop)?)
+    }
+
+    /// Passes the handles of the copies to `observe_handles` before it stores any.
+    async fn store_copies(
+        &self,
+        owner: impl Serialize + Send + 'static,
+        key_prefixes: Vec<u64>,
+        observe_handles: impl FnOnce(Vec<Handle>),
+    ) -> KeyList {
         if key_prefixes.len() * FINGERPRINT_BYTES <= MAX_INLINE_BYTES {
             return KeyList::Inline(encode_fingerprints(key_prefixes).into());
         }
         let view = self.get_view();
         let encoding = move || create_copies(&view, owner, encode_fingerprints(key_prefixes));
         let copies = self.tasks.run_blocking(encoding).await;
-        let (billing, handles) = (self.clone(), copies.iter().map(Object::handle).collect());
-        self.tasks.spawn(async move {
-            billing.revoke_unused_copies(owner, handles).await.log_error("revoke a key list");
-        });
+        observe_handles(copies.iter().map(Object::handle).collect());
         let grant = Grant::for_internal_object();
         let writes =
             copies.into_iter().map(|copy| self.storage.store_attached_object(&grant, copy));

@@ -2,6 +2,7 @@
 //!
 //! [`Ledger`]: hashfold_scheduler::Ledger
 
+mod claim_scan;
 mod fuel;
 mod key_lists;
 mod lost_claims;
@@ -52,7 +53,9 @@ impl Billing {
             started_before_jobs: AtomicBool::new(false),
             payment_indexes: Default::default(),
         });
+        billing.register(|billing, _, request| billing.scan_paid_keys(request));
         billing.tasks.spawn(billing.clone().detect_first_job());
+        billing.tasks.spawn(billing.clone().summarize_earlier_payments());
         billing
     }
 

@@ -759,15 +759,54 @@ async fn removed_description_before_a_loss_leaves_new_steps_charged() {
     assert_exact_bills_after_release_and_loss(1000).await;
 }
 
-/// The expected failure for `journal/open-bugs/earlier-payment-waives-new-steps.md`.
+async fn restart_all_nodes(cluster: &mut Cluster) {
+    let nodes = Vec::from_iter(cluster.nodes.keys().copied());
+    nodes.iter().for_each(|node| cluster.crash_node(*node));
+    for node in nodes {
+        cluster.start_node(node).await;
+    }
+    cluster.wait_until_ready().await;
+    sleep(Duration::from_secs(60)).await;
+}
+
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "new steps are waived")]
+async fn restart_after_a_loss_does_not_read_each_key_list_again() {
+    /// The fingerprints of 701 keys, and a nonce.
+    const LIST_BYTES: u64 = 6 * 701 + 5;
+    let (mut cluster, modules) = start_cluster(7).await;
+    run_as(&cluster, TENANT, &create_fan_out(&modules, "first", 0..700), None).await;
+    assert_exact_bills_after_loss(&mut cluster, 300).await;
+    sleep(Duration::from_secs(1)).await;
+    // A job that still read the list would now waive every key in the lost ranges.
+    let stores = || cluster.nodes.values().map(|node| node.store());
+    let copies = stores().flat_map(|store| store.list_replicas(Hash::default(), 10_000).unwrap());
+    let lists = copies.map(|copy| copy.handle).filter(|handle| handle.size == LIST_BYTES);
+    let hashes = Vec::from_iter(lists.map(|handle| handle.hash));
+    assert!(!hashes.is_empty());
+    stores().for_each(|store| store.remove_objects(&hashes).unwrap());
+    restart_all_nodes(&mut cluster).await;
+
+    let lines = create_fan_out(&modules, "third", 300..1000);
+    let status = run_as(&cluster, TENANT, &lines, None).await.status;
+    assert_eq!(status.totals.execution_count, 301);
+    assert!(count_waived_executions(&cluster, status.job) > 0, "no claim was lost");
+}
+
+#[tokio::test(start_paused = true)]
 async fn payment_of_an_earlier_release_before_a_loss_leaves_new_steps_charged() {
     let (mut cluster, modules) = start_cluster(7).await;
     let toolbox = serde_json::from_value::<Hash>(modules[0]["hash"].clone()).unwrap();
     let mut bill = hashfold_scheduler::Bill::default();
     let procedure_prefix = toolbox.get_prefix();
     bill.add_execution(PricedExecution { procedure_prefix, usage: Default::default() });
+    let mut paid_lines = modules.clone();
+    let commands = (0..1000).map(|index| format!("echo {index}"));
+    paid_lines.extend(commands.map(|command| create_step(&command, "toolbox", &command, &[])));
+    let claims = [Claim { tenant: TENANT, statement: StatementId(1) }].into();
+    let record = StepRecord { claims, ..StepRecord::default() };
+    let keys = parse_graph(&paid_lines).compute_hashes().into_iter();
+    let records = keys.map(|key| (key, record.clone())).collect();
+    cluster.get_gateway().replication().write_step_records(records).await.unwrap();
     let lines = [&modules[..], &[create_step("slow", "recursion", "await-each 50", &[])]].concat();
     let job = submit_lines(&cluster, (0, TENANT), &lines, None).await;
     let mut settlement = Settlement::create_guard(job, 0);
@@ -776,7 +815,11 @@ async fn payment_of_an_earlier_release_before_a_loss_leaves_new_steps_charged() 
     settlement.payment.items = wire::encode_versioned(1, &bill.procedures).into();
     cluster.get_gateway().control().propose(Command::Settle(settlement)).await.unwrap();
     cluster.wait_for_report(job).await;
+    restart_all_nodes(&mut cluster).await;
     assert_exact_bills_after_loss(&mut cluster, 0).await;
+    let status = run_as(&cluster, TENANT, &paid_lines, None).await.status;
+    assert_eq!(status.totals.execution_count, 0);
+    assert!(count_waived_executions(&cluster, status.job) > 0, "no claim was lost");
 }
 
 #[tokio::test(start_paused = true)]

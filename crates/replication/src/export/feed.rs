@@ -6,10 +6,10 @@ use crate::Replication;
 use crate::records::TableId;
 use crate::state::{State, log_storage_error};
 use bytes::Bytes;
-use hashfold_model::Hash;
+use hashfold_model::{Hash, StepRecord};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use std::collections::VecDeque;
+use std::{collections::VecDeque, sync::Arc};
 
 const PAGE_RECORD_COUNT: usize = 8192;
 /// A longer feed is discarded, and its reader scans again.
@@ -128,6 +128,24 @@ impl Replication {
     pub async fn export_records(&self, feed_id: u64, cursor: ExportCursor) -> Option<ExportPage> {
         self.state.is_voter().then_some(())?;
         self.state.run_blocking(move |state| state.read_export_page(feed_id, cursor)).await
+    }
+
+    /// A page of the local step records from `start` on, and the start of the next page. `None` if
+    /// the table is unreadable, or lacks records that it had acknowledged.
+    pub async fn scan_step_records(
+        &self,
+        start: Hash,
+    ) -> Option<(Vec<(Hash, StepRecord)>, Option<Hash>)> {
+        let scan = move |state: &Arc<State>| {
+            let table = &state.step_table.table;
+            let page = log_storage_error(table.scan(start, PAGE_RECORD_COUNT))?;
+            (!table.has_lost_data()).then_some(())?;
+            let next_key = page.get(PAGE_RECORD_COUNT - 1).and_then(|(key, _)| key.get_successor());
+            let records =
+                page.iter().map(|(key, value)| Some((*key, StepRecord::decode(value).ok()?)));
+            Some((records.collect::<Option<_>>()?, next_key))
+        };
+        self.state.run_blocking(scan).await
     }
 
     pub fn discard_record_feed(&self) {
