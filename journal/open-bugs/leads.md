@@ -19,12 +19,9 @@ The independent tests saw these once, or found them by reading. Each needs a scr
 
 ## Hangs, refusals and costs
 
-- Under a monthly limit, a large job without a budget can be refused repeatedly while its tenant's other jobs keep paying. The refusal is retryable.
 - Local nodes that were paused for 90% of the time, or that shared a CPU with three busy processes, were not named as outliers on an overloaded machine.
 - With `execute_twice`, a job takes about 38 s instead of 15 s to fail on full disks. The cause is not isolated.
   `is_waiting_for_disk_space` counts a check's executor.
-- A tenant's limits on queued steps and unfinished jobs refuse an auditor's `eval`, `verify`, `receipt` and `export`. The timeout of
-  a request's body answers 400, although a retry is safe.
 - A failed survey for the progress message of `cluster remove` ends the command.
 - In a user's function, the integer checks double an operation's memory, and an exact subnormal product raises an underflow error
   if the function asks for such errors. Any edit of these checks changes the hashes of users' functions.
@@ -77,6 +74,4 @@ Each was seen at most once, or found by reading.
 - A load with lazy graphs that was stopped early reported five unfinished jobs and two undercharges. Neither was examined.
 - With four of seven disks below half of their reserve, `eval`, `verify` and small deletions are refused too.
 - After four drains of striped data, one pending repair blocked `ok-to-stop` for 50 s.
-- A recipient's delayed decline can undo a later share. A tree of borrowed entries may bypass the restriction on refs.
 - A backup's pages have no memory budget, a driver that alone cannot reach the bucket is never replaced, and `--take-over` fences before it verifies.
-- `diff --values` omits variables in memory, and reports equal values in other chunks as changed.

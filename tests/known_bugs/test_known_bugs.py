@@ -23,17 +23,14 @@ BUG_VERDICT = "verdict: bug shown"
 # These show their bug in every run. The others may depend on a race, an eviction or the load,
 # so they may also pass, or miss the state that their set-up needs.
 STRICT_SCRIPTS = {
-    "awaited-step-is-not-shared",
     "budget-does-not-bound-work",
     "endless-step-delays-other-tenant",
     "killed-deferred-write-leaves-template",
     "missing-values-make-store-unreadable",
-    "paid-descendant-keeps-unshared-step-free",
 }
 # The variable with the path of a further build, without which a script is skipped.
 BINARY_VARIABLES = {
     "handovers-load-the-busy-home": "HASHFOLD_BENCH_BINARY",
-    "new-steps-stay-free-after-upgrade-and-loss": "HASHFOLD_C489607_BINARY",
 }
 
 
