@@ -233,6 +233,7 @@ impl Billing {
                 indexes
                     .extend((status.is_err() && !is_sufficient(&records[index])).then_some(index));
             }
+            let bypassed_holders = get_list();
             // Unless the holders are marked down, they may be starting, or this node is cut off.
             let is_unreachable = |index: &usize| {
                 self.replication.are_claims_unreachable(&keys[*index], &bypassed_holders)
