@@ -13,14 +13,15 @@ import sys
 import threading
 import types
 from pathlib import Path
-from typing import Any, ClassVar, NamedTuple
+from typing import Any, ClassVar, Generic, NamedTuple, TypeVar
 
 import hashfold
 import numpy as np
 import pandas as pd
 import pytest
 import xarray as xr
-from hashfold.functions.capture import write_script
+import zarr.storage
+from hashfold.functions.capture import ScriptWriter, write_script
 
 HELPERS = """
 FACTOR = 3
@@ -531,3 +532,30 @@ def test_class_keeps_its_annotations_and_its_members_their_attributes() -> None:
         return [*annotations], annotations["bias"], Corrections.__slots__, weight, table.get(np.nan)
 
     assert run_script(describe_classes) == describe_classes()
+
+
+def test_class_keeps_the_built_in_methods_that_it_assigns() -> None:
+    attributes = {"__eq__": object.__eq__, "__getattr__": dict.get}
+    options_class = type("Options", (dict,), attributes)
+    first, second = options_class(limit=2), options_class(limit=2)
+    assert run_script(lambda: (first == second, first.limit)) == (False, 2)
+
+
+def test_generic_class_is_captured() -> None:
+    Item = TypeVar("Item")
+
+    class Box(Generic[Item]):
+        def __init__(self, item: Item) -> None:
+            self.item = item
+
+    box = Box(2)
+    assert run_script(lambda: box.item + Box[int](3).item) == 5
+
+
+def test_annotation_mounts_no_installed_package() -> None:
+    class Settings:
+        store: zarr.storage.MemoryStore
+
+    writer = ScriptWriter(mounts_installed=True)
+    writer.encode_value(Settings)
+    assert not writer.package_names

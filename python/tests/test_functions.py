@@ -8,11 +8,12 @@ import functools
 import importlib
 import os
 import platform
+import ssl
 import subprocess
 import sys
 import traceback
 from collections.abc import Callable, Iterator
-from pathlib import Path
+from pathlib import Path, PurePosixPath
 from typing import Any
 
 import dask.array
@@ -886,3 +887,35 @@ def test_undefined_cast_has_the_value_of_x86(series: xr.DataArray) -> None:
     if platform.machine() == "x86_64":
         check_casts(None)
     apply_to_series(check_casts, series)
+
+
+@needs_runtime
+def test_annotation_may_name_a_module_that_the_runtime_lacks(series: xr.DataArray) -> None:
+    class Downloader:
+        def create_context(self) -> Any:
+            return ssl.create_default_context()
+
+    class Settings:
+        context: ssl.SSLContext | None
+        downloader: Downloader
+        factor = 2
+
+    assert apply_to_series(lambda _: Settings.factor, series) == 2
+
+
+@needs_runtime
+def test_subclass_of_path_is_initialized_for_the_runtime(series: xr.DataArray) -> None:
+    class Key(PurePosixPath): ...
+
+    key = Key("tas/2000")
+    assert apply_to_series(lambda _: len(key.parts), series) == 2
+
+
+@needs_runtime
+def test_numba_function_keeps_a_shift_of_unsigned_scalars_unsigned(series: xr.DataArray) -> None:
+    @numba.njit
+    def combine_bits(_: Any) -> Any:
+        bits = np.uint64(1) | np.uint8(3) << np.uint8(7) | np.uint32(1) << np.uint64(3)
+        return bits * np.float64(np.uint32(2**31) << np.uint32(32) > 0)
+
+    assert apply_to_series(combine_bits, series) == combine_bits(0) == 393

@@ -28,7 +28,7 @@ from numpy.lib.array_utils import byte_bounds
 from hashfold.arrays.array import LazyArray
 from hashfold.errors import UnsupportedOperationError
 from hashfold.functions import objects, package_state, packages
-from hashfold.functions.runtime import LIBRARY_NAMES
+from hashfold.functions.runtime import ABSENT_MODULES, LIBRARY_NAMES
 from hashfold.functions.sources import CaptureError, read_source
 
 # Every byte of this affects the hashes of users' steps.
@@ -430,14 +430,21 @@ class ScriptWriter:
     def encode_call(self, name: str, *arguments: Any) -> str:
         return f"{name}({', '.join(map(self.encode_value, arguments))})"
 
-    def try_encode_value(self, value: Any) -> str | None:
-        """Returns `None`, and leaves the script unchanged, if `value` cannot be captured."""
+    def try_encode_value(self, value: Any, may_mount: bool = True) -> str | None:
+        """Returns `None`, and leaves the script unchanged, if `value` cannot be captured or loaded.
+
+        Without `may_mount`, that includes a `value` that needs another installed package.
+        """
         state = ([*self.statements], {**self._variables}, {*self.package_names}, [*self.path])
-        try:
-            return self.encode_value(value)
-        except CaptureError:
-            self.statements[:], self._variables, self.package_names, self.path = state
-            return None
+        with contextlib.suppress(CaptureError):
+            expression = self.encode_value(value)
+            text = "".join([*self.statements[len(state[0]) :], expression])
+            is_loadable = not any(map(ABSENT_MODULES.match, text.split("import_module('")[1:]))
+            new_names = self.package_names - state[2]
+            if is_loadable and (may_mount or all(map(packages.is_local_package, new_names))):
+                return expression
+        self.statements[:], self._variables, self.package_names, self.path = state
+        return None
 
     def _encode_array(self, array: Any) -> str:
         if array.dtype.kind == "O":

@@ -45,12 +45,8 @@ FIELD_OPTIONS = ("default", "default_factory", "init", "repr", "hash", "compare"
 DATACLASS_OPTIONS = ("init", "repr", "eq", "order", "unsafe_hash", "frozen")
 # After Dask has pickled a dataclass, its fields hold copies of `dataclasses.MISSING`.
 MISSING_TYPE = type(dataclasses.MISSING)
-BUILTIN_MEMBER_TYPES = (
-    GetSetDescriptorType,
-    MemberDescriptorType,
-    MethodDescriptorType,
-    WrapperDescriptorType,
-)
+BUILTIN_METHOD_TYPES = (MethodDescriptorType, WrapperDescriptorType)
+BUILTIN_MEMBER_TYPES = (GetSetDescriptorType, MemberDescriptorType, *BUILTIN_METHOD_TYPES)
 REDUCTION_NAMES = (
     "__getnewargs__",
     "__getnewargs_ex__",
@@ -87,17 +83,20 @@ def encode_uncaptured(writer: "ScriptWriter", subject: str) -> str:
     return writer.encode_call(writer.encode_value(create_uncaptured_type), message)
 
 
-def encode_annotation(writer: "ScriptWriter", annotation: Any, owner_name: str) -> str:
+def encode_annotation(writer: "ScriptWriter", annotation: Any, is_field: bool) -> str:
+    # Each step would import a package for an attribute's annotation, which it hardly ever reads.
+    try_encode_value = functools.partial(writer.try_encode_value, may_mount=is_field)
     origin = typing.get_origin(annotation)
     if type(annotation) is types.GenericAlias:
-        if expression := writer.try_encode_value((origin, annotation.__args__)):
+        if expression := try_encode_value((origin, annotation.__args__)):
             return f"types.GenericAlias(*{expression})"
     elif origin in (typing.Union, types.UnionType):
         members = tuple(None if item is types.NoneType else item for item in annotation.__args__)
-        if expression := writer.try_encode_value(members):
+        if expression := try_encode_value(members):
             return f"import_module('typing').Union[{expression}]"
-    elif origin is None and (expression := writer.try_encode_value(annotation)):
+    elif origin is None and (expression := try_encode_value(annotation)):
         return expression
+    owner_name = "dataclass field" if is_field else "attribute"
     return encode_uncaptured(writer, f"the annotation of this {owner_name}")
 
 
@@ -106,7 +105,7 @@ def encode_annotations(writer: "ScriptWriter", cls: type) -> str | None:
         annotations = inspect.get_annotations(cls).items()
     except NameError:
         return encode_uncaptured(writer, "an annotation with an undefined name")
-    entries = [f"{name!r}: {encode_annotation(writer, x, 'attribute')}" for name, x in annotations]
+    entries = [f"{name!r}: {encode_annotation(writer, x, False)}" for name, x in annotations]
     return f"{{{', '.join(entries)}}}" if entries else None
 
 
@@ -118,6 +117,15 @@ def encode_metadata(writer: "ScriptWriter", metadata: Mapping[Any, Any]) -> str:
         )
         entries.append(f"{writer.encode_value(key)}: {expression}")
     return f"{{{', '.join(entries)}}}"
+
+
+def encode_base(writer: "ScriptWriter", cls: Any, base: Any) -> str:
+    if base is not typing.Generic:
+        return writer.encode_value(base)
+    parameters = (
+        writer.encode_call(writer.encode_value(type(x)), x.__name__) for x in cls.__parameters__
+    )
+    return f"{writer.encode_value(base)}[{', '.join(parameters)}]"
 
 
 def declare_class(writer: "ScriptWriter", cls: Any) -> tuple[str, list[str]]:
@@ -143,7 +151,8 @@ def declare_class(writer: "ScriptWriter", cls: Any) -> tuple[str, list[str]]:
         return writer.declare_variable(id(cls), cls, expression), list(cls._fields)
     if type(cls) not in (type, abc.ABCMeta):
         raise CaptureError(f"it has the metaclass {type(cls).__name__}; see use_packages")
-    expression = writer.encode_call("types.new_class", cls.__name__, cls.__bases__)
+    bases = "".join(f"{encode_base(writer, cls, base)}, " for base in cls.__bases__)
+    expression = f"types.new_class({cls.__name__!a}, ({bases}))"
     # A base may have named the class, which then has a variable already.
     variable = writer.find_variable(cls) or writer.declare_variable(id(cls), cls, expression)
     if "__dataclass_fields__" not in vars(cls):
@@ -165,7 +174,7 @@ def declare_class(writer: "ScriptWriter", cls: Any) -> tuple[str, list[str]]:
     writer.statements += [f"{variable}.__post_init__ = None"] * ("__post_init__" in vars(cls))
     writer.statements.append(f"{decorator}({variable})")
     for name in (name for name, annotation in annotations.items() if annotation is object):
-        expression = encode_annotation(writer, fields[name].type, "dataclass field")
+        expression = encode_annotation(writer, fields[name].type, is_field=True)
         field_type = f"{variable}.__dataclass_fields__[{name!r}].type"
         writer.statements.append(
             f"{field_type} = {variable}.__annotations__[{name!r}] = {expression}"
@@ -182,6 +191,9 @@ def encode_class(writer: "ScriptWriter", cls: type) -> str:
             if isinstance(member, functools.cached_property):
                 writer.statements.append(f"vars({variable})[{name!r}].attrname = {name!r}")
             writer.path.pop()
+        elif isinstance(member, BUILTIN_METHOD_TYPES) and not issubclass(cls, enum.Enum):
+            owner = writer.encode_value(member.__objclass__)
+            writer.statements.append(f"{variable}.{name} = {owner}.{member.__name__}")
     for name in ("__match_args__", "__slots__"):
         if type(vars(cls).get(name)) in (list, str, tuple):
             writer.statements.append(f"{variable}.{name} = {writer.encode_value(vars(cls)[name])}")
@@ -235,6 +247,12 @@ def read_attributes(writer: "ScriptWriter", value: Any) -> dict[str, Any]:
     return {**(attributes or {}), **own_slots}
 
 
+def initialize_base(base: Any, value: Any, arguments: tuple[Any, ...]) -> None:
+    """Runs in the sandbox, where `base` may have an `__init__` that it lacks in the client."""
+    if base.__init__ is not object.__init__:
+        base.__init__(value, *arguments)
+
+
 def encode_instance(writer: "ScriptWriter", value: Any) -> str:
     """Follows the protocol of `pickle`."""
     kind = type(value)
@@ -275,6 +293,10 @@ def encode_instance(writer: "ScriptWriter", value: Any) -> str:
 
     if is_constructed and find_owner(kind, "__init__", writer.is_library_class) is not object:
         call_method("__init__", *arguments)
+    elif is_constructed:
+        base = find_owner(kind, "__new__", writer.is_library_class)
+        function = writer.encode_value(initialize_base)
+        writer.statements.append(writer.encode_call(function, base, value, arguments))
     for item in items or ():
         call_method("append", item)
     for entry in entries or ():

@@ -1,6 +1,7 @@
 """Installs and finds the *runtime*: the interpreter that runs users' Python functions."""
 
 import os
+import re
 import subprocess
 import sys
 import tempfile
@@ -22,6 +23,13 @@ xarray==2026.9.0 --hash=sha256:fe349fa871628b1a0a5217af3fe1283a2862d5485156e6eda
 """
 # Besides the standard library. Every other module counts as the user's own.
 LIBRARY_NAMES = frozenset(["numpy", "pandas", "scipy", "sklearn", "statsmodels", "xarray"])
+# The standard modules of a client that the runtime cannot import.
+ABSENT_MODULES = re.compile(
+    r"_?(aifc|asynchat|asyncore|audioop|cgi|cgitb|chunk|crypt|curses|distutils|ensurepip|fcntl|grp"
+    r"|idlelib|imghdr|imp|lib2to3|mailcap|multiprocessing\.shared_memory|nis|nntplib|ossaudiodev"
+    r"|pipes|pty|pwd|readline|resource|smtpd|sndhdr|spwd|sre_\w+|ssl|sunau|syslog|telnetlib"
+    r"|termios|tkinter|tty|turtle|turtledemo|uu|venv|xdrlib)\b"
+)
 # Every byte of this affects the interpreter's hash.
 INITIALIZATION_SCRIPT = """
 import sys

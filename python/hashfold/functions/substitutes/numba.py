@@ -71,7 +71,8 @@ def select_types(loops: list[list[np.dtype[Any]]], arguments: Sequence[Any]) -> 
 def wrap_narrow_operator(name: str, original: Function) -> Function:
     def apply_operator(scalar: Any, other: Any) -> Any:
         if active_functions and isinstance(other, (int, np.bool, np.integer)):
-            return getattr(np.int64(scalar), name)(other)
+            is_unsigned = all(isinstance(item, np.unsignedinteger) for item in (scalar, other))
+            return getattr(np.uint64(scalar) if is_unsigned else np.int64(scalar), name)(other)
         return original(scalar, other)
 
     return apply_operator
