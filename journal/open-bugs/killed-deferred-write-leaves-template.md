@@ -13,3 +13,6 @@ must be the template for that writer, and the earlier output for a reader. Both 
 | Withdraw a dropped template after a crash too | `multiprocessing.Pool` and notebooks kill processes that have succeeded. Queued writers would then fill the earlier store. |
 | Let the next reader or writer restore the backup | The same, at any later time. |
 | Keep the earlier chunks under the template's metadata | Readers would get earlier values under new labels. |
+
+`open_dataset` recognizes a NetCDF template by the file's size and time, so it also reads one to which `mode="a"` has added a variable. Refusing that write would prevent filling
+the template, and only reading the variables could tell the two apart. The expected failure is `test_netcdf_template_of_a_crashed_program_is_refused_after_a_new_variable`.

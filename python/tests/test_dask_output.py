@@ -20,6 +20,7 @@ from unittest.mock import Mock
 import dask
 import distributed
 import hashfold
+import netCDF4
 import numpy as np
 import pytest
 import test_output
@@ -703,3 +704,90 @@ def test_forked_worker_keeps_its_template_unless_it_fails(
         "multiprocessing.get_context('fork').Process(target=write_template).start()",
     )
     assert (hashfold.open_dataset(path).tas == expected).all()
+
+
+@pytest.mark.parametrize("method", ["to_netcdf", "to_zarr"])
+def test_next_template_removes_the_backup_of_a_filled_one(
+    lazy: xr.Dataset, tmp_path: Path, method: str
+) -> None:
+    path = write_earlier_output(tmp_path, method)
+    for run_index in range(3):
+        getattr(create_mixed_dataset(lazy), method)(path, mode="w", compute=False)
+        gc.collect()
+        if method == "to_zarr":
+            zarr.open_array(path / "pr")[:] = run_index
+        else:
+            with netCDF4.Dataset(path, "a") as file:
+                file["pr"][:] = run_index
+    [backup] = load_backups(tmp_path)
+    assert (backup.pr == 1).all()
+    assert backup.pr.shape == SERIES.pr.shape
+
+
+def test_unfilled_template_keeps_no_backup_of_another_group(
+    lazy: xr.Dataset, tmp_path: Path
+) -> None:
+    for group in ("unfilled", "filled"):
+        EARLIER.to_zarr(path := tmp_path / "output", group=group)
+        create_mixed_dataset(lazy).to_zarr(path, group=group, mode="w", compute=False)
+    gc.collect()
+    SERIES.to_zarr(path, group="filled", mode="r+")
+    assert [item.name for item in tmp_path.glob(".hashfold-earlier-*/0/new/*filled")] == [
+        "unfilled"
+    ]
+
+
+def test_backup_outlasts_the_templates_that_replace_its_own(
+    lazy: xr.Dataset, tmp_path: Path
+) -> None:
+    path = write_earlier_output(tmp_path, "to_zarr")
+    for _ in range(3):
+        create_mixed_dataset(lazy).to_zarr(path, mode="w", compute=False)
+        gc.collect()
+    lazy.to_zarr(path, group="night")
+    assert any(backup.equals(EARLIER) for backup in load_backups(tmp_path))
+
+
+@pytest.mark.parametrize("zarr_format", [2, 3])
+@pytest.mark.parametrize("change", ["attribute", "append", "append of results"])
+def test_template_of_a_crashed_program_stays_unfilled_after_another_change(
+    lazy: xr.Dataset, tmp_path: Path, zarr_format: int, change: str
+) -> None:
+    path = write_earlier_output(tmp_path, "to_zarr")
+    call = f"data.to_zarr(path, mode='w', compute=False, zarr_format={zarr_format})"
+    run_crashing_program(path, call, "kill_program()")
+    EARLIER.to_netcdf(tmp_path / "input.nc")
+    if change == "attribute":
+        zarr.open_array(path / "pr").attrs["comment"] = "checked"
+        xr.Dataset(attrs={"title": "output"}).to_zarr(path, mode="a")
+    else:
+        later = EARLIER if change == "append" else hashfold.open_dataset(tmp_path / "input.nc")
+        with pytest.raises(hashfold.InvalidInputError, match="What it replaced is in"):
+            later.to_zarr(path, append_dim="x")
+    with pytest.raises(hashfold.InvalidInputError, match="What it replaced is in"):
+        hashfold.open_dataset(path)
+    [backup] = load_backups(tmp_path)
+    xr.testing.assert_equal(backup, EARLIER)
+
+
+def test_missing_values_replace_the_template_of_a_crashed_program(
+    lazy: xr.Dataset, tmp_path: Path
+) -> None:
+    path = write_earlier_output(tmp_path, "to_zarr")
+    run_crashing_program(path, "data.to_zarr(path, mode='w', compute=False)", "kill_program()")
+    (lazy * np.nan).to_zarr(path, mode="w", write_empty_chunks=False)
+    assert hashfold.open_dataset(path).pr.isnull().all()
+    assert not load_backups(tmp_path)
+
+
+@pytest.mark.xfail(
+    raises=pytest.fail.Exception, strict=True, reason="any change of the file counts as filling it"
+)
+def test_netcdf_template_of_a_crashed_program_is_refused_after_a_new_variable(
+    tmp_path: Path,
+) -> None:
+    path = write_earlier_output(tmp_path, "to_netcdf")
+    run_crashing_program(path, "data.to_netcdf(path, compute=False)", "kill_program()")
+    EARLIER.tas.rename("other").to_netcdf(path, mode="a")
+    with pytest.raises(hashfold.InvalidInputError):
+        hashfold.open_dataset(path)

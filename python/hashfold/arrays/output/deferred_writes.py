@@ -30,6 +30,7 @@ from hashfold.arrays.output.pending_templates import get_pending_templates
 from hashfold.arrays.output.retained_outputs import (
     RetainedOutput,
     is_retained,
+    read_inodes,
     read_stamps,
     release_backup,
     retain_backup,
@@ -230,7 +231,10 @@ class EarlierOutput:
         stamps = read_stamps(self._root, names).items()
         kept_stamps = {name: item for name, item in stamps if name not in replaced_stamps}
         expected = kept_stamps | read_stamps(template, names)
-        return retain_backup(RetainedOutput(self._copy, self._root, names, expected), self._guard)
+        retained = RetainedOutput(
+            self._copy, self._root, names, expected, read_inodes(template, names)
+        )
+        return retain_backup(retained, self._guard)
 
     def record_template(self, paths: Collection[Path]) -> None:
         """Any later change under `paths` means that the template is in use."""

@@ -35,7 +35,7 @@ from hashfold.arrays.output.deferred_writes import wait_for_submitted_writes
 from hashfold.arrays.output.enclosing_store import split_store_path
 from hashfold.arrays.output.encodings import widen_encodings
 from hashfold.arrays.output.local_zarr import write_staged_store, write_unstaged_store
-from hashfold.arrays.output.retained_outputs import remove_obsolete_backups
+from hashfold.arrays.output.retained_outputs import check_templates, remove_obsolete_backups
 from hashfold.arrays.output.staged_files import defer_file, finish_deferred_write, stage_files
 from hashfold.arrays.output.value_hooks import is_checked, is_staged
 
@@ -238,6 +238,15 @@ def write_remote_zarr(
     return create_result(options, target.write_dataset(call))
 
 
+def prepare_local_store(item: Any, options: Mapping[str, Any], path: Path) -> None:
+    """Handles the earlier templates at `path`, which is the store or group that `options` name."""
+    # The new chunks would count as filling the template, which would lose its backup.
+    if options.get("append_dim") is not None:
+        check_templates([], [f"{path}/{options.get('group') or ''}"])
+    if is_deferred(item, options) and options.get("region") is None:
+        remove_obsolete_backups([split_store_path(path)[0].resolve()])
+
+
 @install_hook("to_zarr", *WRITABLE_TYPES)
 def write_zarr(original: Original, item: Any, /, *args: Any, **options: Any) -> Any:
     """A large result stays out of memory."""
@@ -248,6 +257,7 @@ def write_zarr(original: Original, item: Any, /, *args: Any, **options: Any) -> 
         if not isinstance(path, str) or is_remote_uri(path):
             return original(item, **options)
         wait_for_submitted_writes(root := split_store_path(Path(path))[0].resolve())
+        prepare_local_store(item, options, Path(path))
         result = original(item, **options)
         if not is_deferred(item, options):
             remove_obsolete_backups([root])
@@ -255,6 +265,9 @@ def write_zarr(original: Original, item: Any, /, *args: Any, **options: Any) -> 
     target, storage_options = options.get("store"), options.get("storage_options")
     if (remote := remote_targets.find_target(target, storage_options)) is not None:
         return write_remote_zarr(original, item, options, remote)
+    location, inner_path = zarr_output.open_target(target, storage_options)
+    if isinstance(location, Path):
+        prepare_local_store(item, options, location / inner_path)
     lazy_bytes = sum(variable.nbytes for variable in list_all_variables(item) if is_lazy(variable))
     is_streamed = lazy_bytes > zarr_output.MIN_STREAMED_BYTES
     computed = compute_object(item, compute_on_cluster if is_streamed else compute_into_memory)
@@ -264,7 +277,7 @@ def write_zarr(original: Original, item: Any, /, *args: Any, **options: Any) -> 
     defers_writes = not is_streamed and is_deferred(computed, options)
     if not (defers_writes or (not is_streamed and is_distributed(scheduler))):
         store_options = {**store_options, "scheduler": choose_local_scheduler(scheduler)}
-    elif not isinstance(zarr_output.open_target(target, storage_options)[0], Path):
+    elif not isinstance(location, Path):
         return write_unstaged_store(write_store, options, *zarr_output.stage_store(options))
     overrides = {"compute": not defers_writes, "chunkmanager_store_kwargs": store_options}
     omits_chunks = may_omit_chunks(computed, options)

@@ -16,6 +16,7 @@ from typing import NamedTuple
 
 from hashfold import _native
 from hashfold.arrays.output.enclosing_store import find_group_format
+from hashfold.arrays.output.staged_store import is_metadata
 from hashfold.arrays.output.staging import list_file_statuses, lock_output
 from hashfold.arrays.output.watchdog import CRASH_MARKER_NAME, LOCK_NAME
 from hashfold.errors import InvalidInputError
@@ -41,19 +42,34 @@ def read_stamps(root: Path, names: Iterable[str]) -> FileStamps:
     }
 
 
+def read_inodes(root: Path, names: Iterable[str]) -> dict[str, int]:
+    """Of the directories among `names`, which are Zarr arrays."""
+    return {name: (root / name).stat().st_ino for name in names if (root / name).is_dir()}
+
+
+def omit_metadata(stamps: FileStamps) -> FileStamps:
+    return {key: item for key, item in stamps.items() if not is_metadata(key)}
+
+
 class RetainedOutput(NamedTuple):
     backup: Path
     root: Path
     # The paths in `root` of the template's Dask variables. That of a NetCDF file is empty.
     unwritten_names: list[str]
     stamps: FileStamps
+    # Of the arrays in `unwritten_names`.
+    inodes: dict[str, int]
 
     def save_record(self) -> None:
         root = os.path.relpath(self.root, self.backup)
-        _native.retain_backup(self.backup, json.dumps([root, self.unwritten_names, self.stamps]))
+        _native.retain_backup(self.backup, json.dumps([root, *self[2:]]))
 
     def is_template_unfilled(self) -> bool:
-        return read_stamps(self.root, self.unwritten_names) == self.stamps
+        if (stamps := read_stamps(self.root, self.unwritten_names)) == self.stamps:
+            return True
+        # New metadata fills nothing, unless it belongs to a new array of fill values.
+        has_same_chunks = bool(self.inodes) and omit_metadata(stamps) == omit_metadata(self.stamps)
+        return has_same_chunks and read_inodes(self.root, self.unwritten_names) == self.inodes
 
     def has_writer_crashed(self) -> bool:
         if self.backup.with_name(EXIT_MARKER_NAME).exists():
@@ -77,10 +93,10 @@ class RetainedOutput(NamedTuple):
 
 def read_record(backup: Path) -> RetainedOutput | None:
     try:
-        root, names, stamps = json.loads(backup.with_name(RECORD_NAME).read_bytes())
+        root, *fields = json.loads(backup.with_name(RECORD_NAME).read_bytes())
     except (FileNotFoundError, NotADirectoryError, PermissionError):
         return None
-    return RetainedOutput(backup, Path(os.path.normpath(backup / root)), names, stamps)
+    return RetainedOutput(backup, Path(os.path.normpath(backup / root)), *fields)
 
 
 def list_retained_outputs(directories: Iterable[str | Path]) -> Iterator[RetainedOutput]:
@@ -116,22 +132,30 @@ def retain_backup(retained: RetainedOutput, guard: _native.Guard) -> Iterator[No
             _own_backups.pop(backup, None)
         _own_backups[retained.backup] = guard, os.getpid()
     # A commit that has to copy the files changes their times.
-    if (stamps := read_stamps(retained.root, retained.unwritten_names)) != retained.stamps:
-        retained._replace(stamps=stamps).save_record()
+    stamps = read_stamps(retained.root, retained.unwritten_names)
+    inodes = read_inodes(retained.root, retained.unwritten_names)
+    if (actual := retained._replace(stamps=stamps, inodes=inodes)) != retained:
+        actual.save_record()
+
+
+def select_obsolete_backups(outputs: Collection[RetainedOutput]) -> list[RetainedOutput]:
+    """`outputs` have one root. A needed backup may hold a template, whose backup is needed too."""
+    needed = [item for item in outputs if item.is_template_unfilled()]
+    for successor in needed:
+        others = [item for item in outputs if item not in needed]
+        needed += [item for item in others if read_stamps(successor.backup, item.unwritten_names)]
+    return [item for item in outputs if item not in needed]
 
 
 def remove_obsolete_backups(roots: Collection[Path]) -> None:
-    """Call it after a write of `roots` that was no template, and without their locks."""
+    """Call it before a template of `roots` or after another write, and without their locks."""
     directories = {*roots, *(root.parent for root in roots)}
     for root in {item.root for item in list_retained_outputs(directories)}.intersection(roots):
-        # The write has succeeded, and the backup may be another user's.
+        # The backup may be another user's, which must not fail the write.
         with contextlib.suppress(OSError):
             with lock_output(root):
                 found = list_retained_outputs([root.parent, root])
-                outputs = [item for item in found if item.root == root]
-                # A template may have replaced another, so only the newest record matches.
-                if any(item.is_template_unfilled() for item in outputs):
-                    continue
+                outputs = select_obsolete_backups([item for item in found if item.root == root])
                 for item in outputs:
                     release_backup(item.backup)
             for item in outputs:

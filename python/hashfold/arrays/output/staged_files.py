@@ -188,6 +188,8 @@ def finish_deferred_write(path: Path) -> None:
 def defer_file(path: Path, keeps_contents: bool, write_file: Callable[[Path], Any]) -> Any:
     """`write_file` returns xarray's `Delayed`, and this function the one that also commits."""
     path = resolve_output(path, keeps_contents)
+    if not keeps_contents:
+        remove_obsolete_backups([path])
     file = DeferredFile(path)
     try:
         keep_template = file.publish_template(write_file, keeps_contents)
