@@ -24,4 +24,4 @@ Only a deletion whose epoch is still current does so. Every confirmed deletion e
 ## Cost
 
 A deletion of such a blob that another removal overtakes reports `kept`, and the next `delete` succeeds. The loss of the
-confirmed deletion itself has [another fix](delayed-deletion-takes-upload-after-rollback.md). A tree's upload is protected by its root, which is lost with the log.
+confirmed deletion itself has [another fix](delayed-deletion-takes-upload-after-rollback.md). So has [a tree's upload](delayed-deletion-takes-tree-after-rollback.md).

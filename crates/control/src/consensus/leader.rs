@@ -15,6 +15,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use tokio::time::Instant;
 
+/// A leader steps down after this many election timeouts without a majority.
+const LEADERSHIP_TIMEOUT_FACTOR: u32 = 3;
 /// Further proposals are dropped, and their proposers send them again.
 const MAX_QUEUED_BYTES: usize = 64 << 20;
 /// Uncommitted entries in a small cluster. A large one has a single entry in flight, which lowers
@@ -157,6 +159,13 @@ impl Consensus {
     }
 
     pub(super) fn advance_leadership(&mut self) {
+        // Others may have committed entries during a pause, and a rolled-back disk may have lost them. Only
+        // an election begins the generation that this needs.
+        let timeout = self.timeouts.election * LEADERSHIP_TIMEOUT_FACTOR;
+        if self.leadership.as_ref().is_some_and(|leader| self.now > leader.last_round_at + timeout)
+        {
+            self.step_down(self.raft.term);
+        }
         if self.get_round_deadline().is_some_and(|deadline| deadline <= self.now) {
             self.start_round();
         }
@@ -312,7 +321,8 @@ impl Consensus {
         let has_quorum = leadership.unconfirmed_period_count == 0;
         leadership.detector.end_period(timeouts, has_quorum, is_current);
         leadership.unconfirmed_period_count += 1;
-        if timeouts.heartbeat_interval * leadership.unconfirmed_period_count > timeouts.election * 3
+        if timeouts.heartbeat_interval * leadership.unconfirmed_period_count
+            > timeouts.election * LEADERSHIP_TIMEOUT_FACTOR
             || leadership.detector.is_leader_stale(timeouts)
             || self.persistence.is_stalled(self.now)
         {

@@ -16,6 +16,8 @@ use std::sync::Arc;
 const GENERATION_SHIFT: u32 = 40;
 const GENERATION_BITS: u32 = 13;
 const MAX_ENDED_GENERATION_COUNT: usize = 32;
+/// The distance between the first tenant IDs of two generations with adjacent IDs.
+const TENANT_ID_STRIDE: u32 = 16;
 
 /// Random, since the lost entries may have begun generations too. A new cluster has 0.
 type GenerationId = u16;
@@ -23,6 +25,8 @@ type GenerationId = u16;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Generations {
     current: GenerationId,
+    /// The generation in which the last tenant was created.
+    last_creation: GenerationId,
     tenants: BTreeMap<TenantId, TenantGenerations>,
 }
 
@@ -47,7 +51,7 @@ impl EpochToken {
         Self(high_bits | u64::from(generation) << GENERATION_SHIFT | epoch & Self::LOW_MASK)
     }
 
-    pub fn get_epoch(self) -> u64 {
+    fn get_epoch(self) -> u64 {
         self.0 >> GENERATION_BITS & !Self::LOW_MASK | self.0 & Self::LOW_MASK
     }
 
@@ -65,7 +69,14 @@ impl Generations {
         self.tenants.get(&tenant).map_or(0, |generations| generations.empty_epoch_count)
     }
 
+    /// The IDs that the next tenant skips. Lost entries may have issued them, and records still name them.
+    pub(super) fn count_skipped_tenant_ids(&self) -> u32 {
+        let is_first = self.last_creation != self.current;
+        u32::from(is_first) * u32::from(self.current) * TENANT_ID_STRIDE
+    }
+
     pub(super) fn add_tenant(&mut self, tenant: TenantId) {
+        self.last_creation = self.current;
         self.tenants.entry(tenant).or_default().current = self.current;
     }
 

@@ -12,6 +12,8 @@ use std::sync::Arc;
 /// These exceed what any cluster uses after a backup.
 const SKIPPED_TENANT_COUNT: u32 = 1 << 20;
 const SKIPPED_EPOCH_COUNT: u64 = 1 << 32;
+/// The highest IDs are those of the cluster's own grants.
+const MAX_SKIPPED_TENANT_ID: u32 = u32::MAX / 2;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lineage {
@@ -48,7 +50,9 @@ impl State {
 
     pub(super) fn get_next_tenant_id(&self) -> TenantId {
         let next_id = self.tenants.last().map_or(0, |tenant| tenant.id.0 + 1);
-        TenantId(next_id.max(self.lineage.min_tenant_id))
+        let next_id = next_id.max(self.lineage.min_tenant_id);
+        let skipped_count = self.generations.count_skipped_tenant_ids();
+        TenantId((next_id + skipped_count).min(MAX_SKIPPED_TENANT_ID).max(next_id))
     }
 
     /// Whether `id` can only be that of a tenant which a restore has forgotten. That never changes.
@@ -71,8 +75,7 @@ impl State {
     pub(super) fn skip_forgotten_identifiers(&mut self) {
         let next_id = self.get_next_tenant_id().0;
         let lineage = Arc::make_mut(&mut self.lineage);
-        // The highest IDs are those of the cluster's own grants.
-        lineage.min_tenant_id = (next_id + SKIPPED_TENANT_COUNT).min(u32::MAX / 2);
+        lineage.min_tenant_id = (next_id + SKIPPED_TENANT_COUNT).min(MAX_SKIPPED_TENANT_ID);
         for tenant in Arc::make_mut(&mut self.tenants).iter_mut().map(Arc::make_mut) {
             lineage.skipped_epochs.entry(tenant.id).or_default().0.push(tenant.deletion_epoch);
             tenant.deletion_epoch += SKIPPED_EPOCH_COUNT;

@@ -174,7 +174,7 @@ impl State {
         state.stability = Some(Arc::default());
         state.unlogged_regrant_epochs = Some(Arc::default());
         Arc::make_mut(&mut state.retention).has_only_rooted_trees = true;
-        state.insert_tenant(options.tenant_name.clone());
+        state.insert_tenant(TenantId(0), options.tenant_name.clone());
         let principal = Principal { tenant: TenantId(0), role: Role::Admin };
         state.insert_token(options.admin_token_hash, principal, 0);
         state

@@ -20,7 +20,7 @@ impl State {
 
     pub(crate) fn add_later_tenants(&mut self, later_state: &Self) {
         for tenant in later_state.tenants.iter().skip(self.tenants.len()) {
-            self.insert_tenant(tenant.name.clone());
+            self.insert_tenant(tenant.id, tenant.name.clone());
         }
     }
 

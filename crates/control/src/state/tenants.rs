@@ -35,13 +35,12 @@ impl State {
             )));
         }
         if self.find_tenant(&name).is_none() {
-            self.insert_tenant(name);
+            self.insert_tenant(self.get_next_tenant_id(), name);
         }
         Ok(())
     }
 
-    pub(super) fn insert_tenant(&mut self, name: String) {
-        let id = self.get_next_tenant_id();
+    pub(super) fn insert_tenant(&mut self, id: TenantId, name: String) {
         let (quotas, totals) = Default::default();
         let tenant = Tenant {
             id,

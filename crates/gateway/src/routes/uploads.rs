@@ -10,7 +10,6 @@ use bytes::Bytes;
 use hashfold_client::api::{
     HomeRecord, HomeRequest, MAX_RESERVED_HOME_COUNT, ObjectRecord, UploadEntry, binary,
 };
-use hashfold_control::EpochToken;
 use hashfold_model::{ClusterView, Hash, Kind, Object, Position, TenantId};
 use hashfold_node::Uploader;
 use hashfold_replication::{ExpectedBlob, StoreError};
@@ -79,8 +78,7 @@ pub(super) fn create_uploader(
     input: Option<bool>,
     epoch: Option<u64>,
 ) -> Uploader {
-    let client_epoch = epoch.map(|token| EpochToken(token).get_epoch());
-    Uploader { tenant, is_input: input == Some(true), client_epoch }
+    Uploader { tenant, is_input: input == Some(true), client_epoch: epoch }
 }
 
 fn decode_upload(frame: Bytes) -> Result<Vec<(Object, Position)>> {

@@ -60,8 +60,6 @@ pub(super) fn decide_removal(
     match (purpose, status) {
         (_, Unreachable) => Unavailable("its record is unreachable"),
 
-        // A tree's later upload is a root, which keeps it.
-        (Deletion { .. }, Readable(grant)) if grant.is_tree => Remove,
         (&Deletion { max_epoch, .. }, Readable(grant)) => {
             // Once `max_epoch` has ended, another attempt may have been confirmed, and an upload may
             // have followed it.
@@ -69,7 +67,10 @@ pub(super) fn decide_removal(
             let last_epoch = Some(max_epoch).max(grant.lost_epoch.filter(|_| !is_delayed));
             // A restored upload has lost its epoch, but follows its tombstone.
             let upload_epoch = grant.sending_epoch.max(grant.may_be_upload.then_some(tombstone));
-            if upload_epoch > last_epoch {
+            if grant.is_tree {
+                // A tree's later upload is a root, which keeps it unless a rollback has lost that root.
+                remove_if(!is_delayed || !grant.is_upload || grant.sending_epoch <= last_epoch)
+            } else if upload_epoch > last_epoch {
                 Keep
             } else if is_delayed && !grant.is_complete {
                 Unavailable("a later upload of it may be on nodes that are down")

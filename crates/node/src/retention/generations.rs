@@ -10,11 +10,17 @@ impl Retention {
     /// rollback has taken from the log.
     pub(super) async fn read_upload_epoch(&self, tenant: TenantId) -> Result<u64, JobError> {
         self.control.wait_for_read_barrier().await?;
+        self.enter_generation(tenant).await?;
+        Ok(self.get_closed_epoch(tenant))
+    }
+
+    /// Precedes each upload and removal, whose epoch a token of lost entries would otherwise cover.
+    pub(super) async fn enter_generation(&self, tenant: TenantId) -> Result<(), JobError> {
         if !self.control.is_in_generation(tenant) {
             let command = Command::Retention(tenant, RetentionCommand::EnterGeneration);
             self.control.propose(command).await?;
         }
-        Ok(self.get_closed_epoch(tenant))
+        Ok(())
     }
 
     /// The token for every attempt of an upload or a deletion that starts now.

@@ -54,8 +54,11 @@ impl Retention {
     ) -> Result<Vec<(Hash, DeletionStatus)>, JobError> {
         let retention = self.clone();
         self.run_detached(async move {
-            let current_epoch = retention.read_removal_epoch(tenant).await?;
-            let max_epoch = max_epoch.unwrap_or(current_epoch);
+            // The resolution of a token has entered the generation already.
+            let max_epoch = match max_epoch {
+                Some(epoch) => retention.read_removal_epoch(tenant).await.map(|_| epoch)?,
+                None => retention.read_upload_epoch(tenant).await?,
+            };
             let purpose = Purpose::Deletion { max_epoch, is_recursive };
             let (mut reached, mut trees) = (ReachedObjects::new(tenant), Set::default());
             if is_recursive {
@@ -118,6 +121,7 @@ impl Retention {
         if jobs.is_empty() {
             return Ok(0);
         }
+        self.enter_generation(tenant).await?;
         // An unindexed root only makes the search longer.
         self.index_roots(tenant).await.log_error("index the roots");
         let (mut removed_bytes, mut result) = (0, Ok(()));

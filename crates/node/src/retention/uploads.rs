@@ -8,7 +8,7 @@ use super::roots::ReachedObjects;
 use crate::types::JobError;
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
-use hashfold_control::{Command, RetentionCommand, TreeRoot};
+use hashfold_control::{Command, EpochToken, RetentionCommand, TreeRoot};
 use hashfold_model::{
     Handle, Hash, Kind, Location, MODULE_HEADER, NodeList, Object, Position, Set, TenantId, Tree,
     TreeEntry,
@@ -22,7 +22,7 @@ pub struct Uploader {
     pub tenant: TenantId,
     /// The objects are a job's inputs, which the release of their last job removes.
     pub is_input: bool,
-    /// The epoch before the client's first attempt. The upload fails if one of its objects was
+    /// The [`EpochToken`] before the client's first attempt. The upload fails if one of its objects was
     /// removed since, because it may be a delayed attempt that nobody awaits.
     pub client_epoch: Option<u64>,
 }
@@ -109,7 +109,8 @@ impl Retention {
         let (expected, started_at) = (expected.into(), Instant::now());
         let guard = self.create_blob_guard(uploader, expected.hash).await?;
         // Without a hash no tombstone can be read yet, so any after `client_epoch` must revoke it.
-        let unchecked_epoch = uploader.client_epoch.filter(|_| expected.hash.is_none());
+        let unchecked_epoch =
+            self.resolve_client_epoch(uploader).filter(|_| expected.hash.is_none());
         let epoch = guard.epoch.min(unchecked_epoch.unwrap_or(u64::MAX));
         let grant = self.create_grant_selector(uploader, epoch)(expected.hash);
         let mut header = Vec::new();
@@ -174,11 +175,21 @@ impl Retention {
         hashes: impl IntoIterator<Item = Hash>,
     ) -> Result<RemovalGuard, StoreError> {
         let guard = RemovalGuard::new(self, uploader.tenant);
-        let has_reached_epoch = uploader.client_epoch.is_some_and(|epoch| epoch <= guard.epoch);
+        let resolve_token =
+            |token| self.control.resolve_epoch_token(guard.tenant, EpochToken(token));
+        let client_epoch = uploader.client_epoch.and_then(resolve_token);
+        let has_reached_epoch = client_epoch.is_some_and(|epoch| epoch <= guard.epoch);
         match has_reached_epoch && self.control.is_in_generation(uploader.tenant) {
             true => self.check_client_epoch(uploader, guard, hashes).map(|()| guard),
             false => self.create_upload_guard(uploader, hashes).await,
         }
+    }
+
+    /// The last epoch of this log that precedes the client's first attempt. Any removal may follow a token
+    /// of an unknown generation. Call it after the guard's creation.
+    fn resolve_client_epoch(&self, uploader: Uploader) -> Option<u64> {
+        let token = EpochToken(uploader.client_epoch?);
+        Some(self.control.resolve_epoch_token(uploader.tenant, token).unwrap_or(0))
     }
 
     /// Call it before each grant in the guard's epoch, which only a later removal revokes.
@@ -188,7 +199,7 @@ impl Retention {
         RemovalGuard { tenant, epoch }: RemovalGuard,
         hashes: impl IntoIterator<Item = Hash>,
     ) -> Result<(), StoreError> {
-        let Some(client_epoch) = uploader.client_epoch.filter(|e| *e < epoch) else {
+        let Some(client_epoch) = self.resolve_client_epoch(uploader).filter(|e| *e < epoch) else {
             return Ok(());
         };
         for hash in hashes {

@@ -2,9 +2,10 @@
 
 use crate::deletion::{create_directory, delete_object, is_readable, put_objects};
 use crate::harness::{Cluster, TENANT, create_step};
-use hashfold_control::{DirectoryCopy, EpochToken};
+use hashfold_control::{Command, DirectoryCopy, EpochToken};
 use hashfold_model::{Hash, Object};
-use hashfold_node::{DeletionStatus, JobError, Node};
+use hashfold_node::{DeletionStatus, JobError, Node, Uploader};
+use hashfold_replication::StoreError;
 use hashfold_transport::Tasks;
 use std::ops::Range;
 use std::sync::Arc;
@@ -213,4 +214,71 @@ async fn a_deletion_keeps_its_token_through_restarts_and_uploads_of_other_object
     let node = cluster.get_gateway();
     assert!(!node.control().get_retention_status(TENANT).has_removals);
     assert_eq!(delete_with_token(node, hash, token).await.unwrap(), DeletionStatus::Deleted);
+}
+
+/// Runs `work` on nodes 0 to 2, and continues on nodes 2 to 4 with an earlier copy of disk 2.
+async fn run_in_lost_entries<T>(cluster: &mut Cluster, work: impl AsyncFnOnce(&Node) -> T) -> T {
+    restart_nodes(cluster, 0..0).await;
+    let snapshot = cluster.get_disk(2).take_snapshot();
+    restart_nodes(cluster, 0..3).await;
+    sleep(Duration::from_secs(10)).await;
+    let value = work(cluster.get_gateway()).await;
+    restart_nodes(cluster, 0..0).await;
+    cluster.get_disk(2).roll_back(&snapshot);
+    restart_nodes(cluster, 2..5).await;
+    sleep(Duration::from_secs(100)).await;
+    value
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_tenant_does_not_get_the_id_of_one_that_the_log_has_lost() {
+    let create_tenant = async |node: &Node, name: &str| {
+        node.control().propose(Command::CreateTenant { name: name.into() }).await.unwrap();
+        node.control().find_tenant(name).unwrap().id
+    };
+    let mut cluster = Cluster::start(5).await;
+    let lost_id =
+        run_in_lost_entries(&mut cluster, async |n| create_tenant(n, "first").await).await;
+    let node = cluster.get_gateway();
+    assert!(node.control().find_tenant("first").is_none(), "no entry is lost");
+    let id = create_tenant(node, "second").await;
+    assert_ne!(id, lost_id);
+    assert_eq!(create_tenant(node, "third").await.0, id.0 + 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delayed_upload_with_a_token_of_lost_entries_undoes_no_later_deletion() {
+    let mut cluster = Cluster::start(5).await;
+    let issue_token = async |node: &Node| {
+        for index in 0..5 {
+            let hash = put_objects(node, &[Object::from_blob(index.to_string())]).await;
+            delete_object(node, hash).await;
+        }
+        node.retention.issue_epoch_token(TENANT).await.unwrap()
+    };
+    let token = run_in_lost_entries(&mut cluster, issue_token).await;
+    let (node, blob) = (cluster.get_gateway(), Object::from_blob("a"));
+    let uploader = Uploader { client_epoch: Some(token.0), ..TENANT.into() };
+    let send_attempt = || node.retention.upload_objects(uploader, vec![(blob.clone(), 0)]);
+    send_attempt().await.unwrap();
+    assert_eq!(delete_object(node, blob.handle().hash).await, DeletionStatus::Deleted);
+    assert!(matches!(send_attempt().await, Err(StoreError::Removed(_))));
+    assert!(!is_readable(node, blob.handle().hash).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delayed_deletion_spares_a_later_upload_of_a_tree_whose_root_the_log_has_lost() {
+    let (mut cluster, objects) =
+        (Cluster::start(5).await, create_directory(&[Object::from_blob("a")]));
+    let node = cluster.get_gateway();
+    let hash = put_objects(node, &objects).await;
+    let token = node.retention.issue_epoch_token(TENANT).await.unwrap();
+    assert_eq!(delete_with_token(node, hash, token).await.unwrap(), DeletionStatus::Deleted);
+    sleep(Duration::from_secs(10)).await;
+    upload_in_lost_epoch(&mut cluster, &objects).await;
+    let node = cluster.get_gateway();
+    assert!(is_readable(node, hash).await);
+    assert_eq!(delete_with_token(node, hash, token).await.unwrap(), DeletionStatus::UploadedLater);
+    assert!(is_readable(node, hash).await);
+    assert_eq!(delete_object(node, hash).await, DeletionStatus::Deleted);
 }
