@@ -2,7 +2,7 @@
 
 mod cancellation;
 
-use crate::deletion::{is_readable, wait_until};
+use crate::deletion::{create_directory, is_readable, put_objects, wait_until};
 use crate::faulty_engine::{FaultyEngine, set_refusal, start_faulty_cluster};
 use crate::harness::{Cluster, TENANT, create_step, parse_graph};
 use crate::next_night::{keep_every_base, run_changes};
@@ -257,4 +257,15 @@ async fn wait_stores_an_entry_again_that_has_a_tombstone_and_no_later_grant() {
     assert!(!is_readable(node, shared.hash).await);
     cluster.assert_answers(&lines, &cluster.wait_for_report(job).await);
     assert!(is_readable(node, shared.hash).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_does_not_skip_a_directory_whose_entry_has_a_tombstone_and_no_later_grant() {
+    let (cluster, entry) = (Cluster::start(5).await, Object::from_blob("entry"));
+    let (node, entry_hash) = (cluster.get_gateway(), entry.handle().hash);
+    let tree_hash = put_objects(node, &create_directory(&[entry])).await;
+    // This is the state of an entry that was removed, was stored again, and then lost its record.
+    commit_unchecked_removal(node, entry_hash, Vec::new(), async {}).await;
+    let skipped_hashes = node.retention.find_uploaded_objects(TENANT, &[tree_hash], true).await;
+    assert!(skipped_hashes.unwrap().is_empty());
 }

@@ -216,25 +216,29 @@ impl State {
         replicas: &mut [Replicas],
     ) {
         let restored_grant = FencingToken { tenant, epoch: 0 }.create_restoration_grant(true);
-        let items = objects.iter().map(|object| object.handle.hash).zip(replicas);
-        let doubtful = items.filter(|(hash, item)| {
+        let items = objects.iter().map(|object| object.handle).zip(replicas);
+        let doubtful = items.filter(|(Handle { hash, .. }, item)| {
             let state = item.recorded_grant.as_ref().zip(self.read_tombstone(tenant, *hash).ok());
             state.is_none_or(|(grant, tombstone)| grant.get_state(tombstone) == GrantState::Revoked)
         });
-        let (hashes, items): (Vec<Hash>, Vec<_>) = doubtful.unzip();
+        let (handles, items): (Vec<Handle>, Vec<_>) = doubtful.unzip();
+        let hashes = Vec::from_iter(handles.iter().map(|handle| handle.hash));
         if hashes.is_empty() {
             return;
         }
         let results =
             self.find_object_records(Some(tenant), &hashes, GrantState::HeldForRoot).await;
-        for ((hash, item), result) in hashes.into_iter().zip(items).zip(results) {
+        for ((handle, item), result) in handles.into_iter().zip(items).zip(results) {
             item.recorded_grant = match result {
                 Ok(record) => record.find_grant(tenant).cloned(),
-                Err(_) if self.read_tombstone(tenant, hash) == Ok(0) => {
+                Err(_) if self.read_tombstone(tenant, handle.hash) == Ok(0) => {
                     Some(restored_grant.clone())
                 }
-                // A removal has overtaken the caller.
-                Err(LocateError::NotFound) => None,
+                // A removal has overtaken the caller, or a later grant is lost. The tenant cannot read it.
+                Err(LocateError::NotFound) => {
+                    item.holders = Err(PersistError::Missing(handle));
+                    None
+                }
                 Err(LocateError::Unavailable) => {
                     item.holders = Err(PersistError::Unavailable);
                     None
