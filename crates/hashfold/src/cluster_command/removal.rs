@@ -52,10 +52,14 @@ pub async fn wait_for_removal(client: &Client, index: NodeIndex) -> Result<()> {
             return Ok(());
         };
         if member.is_up && message_time.elapsed() > BLOCKED_TIMEOUT {
-            eprintln!("{}", describe_handoff(&client.survey_cluster().await?, index));
+            match client.survey_cluster().await {
+                Ok(survey) => eprintln!("{}", describe_handoff(&survey, index)),
+                Err(error) => eprintln!("The progress of node {index} is unknown: {error}"),
+            }
             message_time = Instant::now();
         }
-        if member.is_up || !is_repair_exhausted(&client.survey_cluster().await?) {
+        // The removal continues if a survey fails.
+        if member.is_up || !client.survey_cluster().await.is_ok_and(|s| is_repair_exhausted(&s)) {
             progress_time = Instant::now();
         } else if progress_time.elapsed() > BLOCKED_TIMEOUT {
             let error = anyhow!(
@@ -72,7 +76,33 @@ pub async fn wait_for_removal(client: &Client, index: NodeIndex) -> Result<()> {
 
 #[cfg(test)]
 mod tests {
+    use hashfold_client::{Client, ClientOptions};
     use serde_json::json;
+    use std::io::{BufRead, BufReader, Write};
+
+    #[tokio::test]
+    async fn a_failed_survey_does_not_end_the_wait() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let endpoint = format!("http://{}", listener.local_addr().unwrap());
+        std::thread::spawn(move || {
+            let mut members = vec![hashfold_model::Member {
+                is_up: false,
+                ..hashfold_model::Member::new_voter(1)
+            }];
+            for mut stream in listener.incoming().flatten() {
+                let lines = BufReader::new(&stream).lines().map_while(Result::ok);
+                let head = String::from_iter(lines.take_while(|line| !line.is_empty()));
+                let body = json!({"node": 0, "members": members, "health": {}}).to_string();
+                let status = if head.contains("survey=true") { 503 } else { 200 };
+                members.retain(|_| status == 200);
+                let headers = format!("connection: close\r\ncontent-length: {}", body.len());
+                write!(stream, "HTTP/1.1 {status} \r\n{headers}\r\n\r\n{body}").unwrap();
+            }
+        });
+        let options = ClientOptions::new(vec![endpoint], "token".into());
+        let client = Client::new(ClientOptions { retry_timeout: <_>::default(), ..options });
+        super::wait_for_removal(&client.unwrap(), 1).await.unwrap();
+    }
 
     #[test]
     fn a_blocked_handoff_names_its_remainder_and_the_fullest_disk() {
