@@ -5,6 +5,7 @@
 use crate::session::Session;
 use crate::{Backup, BackupError, Result};
 use bytes::Bytes;
+use hashfold_control::HistoryPoint;
 use hashfold_model::{ClusterView, NodeIndex};
 use hashfold_transport::{Lane, Rpc, watch};
 use parking_lot::Mutex;
@@ -27,7 +28,7 @@ pub struct BackupProgress {
     destination: Bytes,
     /// The last ticket that was taken before the last complete round.
     ticket: u64,
-    log_index: u64,
+    log_point: HistoryPoint,
     /// The bucket has everything that was confirmed before this time.
     pub complete_through_ms: Option<u64>,
     pub lost_object_count: u64,
@@ -41,8 +42,8 @@ pub struct DriverState {
     last_ticket: AtomicU64,
     needs_manifest_check: AtomicBool,
     round_request: Notify,
-    /// On any node: a destination, and a log index that it is known to have.
-    saved_log_index: Mutex<(Bytes, u64)>,
+    /// On any node: a destination, and a log entry that it is known to have.
+    saved_log_point: Mutex<(Bytes, HistoryPoint)>,
 }
 
 /// Waits for the entry `log_index`, or else for a round that begins after the request's arrival.
@@ -69,7 +70,9 @@ pub async fn handle_wait(
     let ticket = driver.last_ticket.fetch_add(1, SeqCst) + 1;
     let is_reached = |progress: &BackupProgress| {
         progress.destination == destination
-            && log_index.map_or(progress.ticket >= ticket, |index| progress.log_index >= index)
+            && log_index.map_or(progress.ticket >= ticket, |index| {
+                backup.includes_entry(progress.log_point, index)
+            })
     };
     let mut receiver = driver.progress.subscribe();
     if !is_reached(&receiver.borrow()) {
@@ -94,6 +97,11 @@ impl Backup {
                 progress.error = message;
             }
         });
+    }
+
+    /// Whether a backup through `point` has the entry `log_index` of the present log.
+    fn includes_entry(&self, point: HistoryPoint, log_index: u64) -> bool {
+        point.get_index() >= log_index && self.control.has_applied(point)
     }
 
     fn find_destination(&self) -> Option<Bytes> {
@@ -160,7 +168,7 @@ impl Backup {
                     self.driver.progress.send_replace(BackupProgress {
                         destination: destination.clone(),
                         ticket,
-                        log_index: round.log_index,
+                        log_point: round.log_point,
                         complete_through_ms: Some(round.started_at_ms),
                         lost_object_count: round.lost_object_count,
                         error: None,
@@ -226,8 +234,8 @@ impl Backup {
         self.control.wait_for_read_barrier().await?;
         let Some(destination) = find_destination() else { return Ok(()) };
         let log_index = self.control.get_last_result_index();
-        let (saved_destination, saved_index) = self.driver.saved_log_index.lock().clone();
-        if saved_destination == destination && saved_index >= log_index {
+        let (saved_destination, saved_point) = self.driver.saved_log_point.lock().clone();
+        if saved_destination == destination && self.includes_entry(saved_point, log_index) {
             return Ok(());
         }
         let (is_saved, progress) = self.wait_for_round(&destination, Some(log_index)).await;
@@ -236,7 +244,7 @@ impl Backup {
             let message = format!("the synchronous backup lacks the latest results: {cause}");
             return Err(BackupError::Unavailable(message));
         }
-        *self.driver.saved_log_index.lock() = (destination, progress.log_index);
+        *self.driver.saved_log_point.lock() = (destination, progress.log_point);
         Ok(())
     }
 }

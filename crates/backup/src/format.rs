@@ -1,13 +1,15 @@
-//! The files of a backup. None is ever changed, and only those that a manifest reaches count.
+//! The files of a backup. Only the hint is ever changed, and only those that a manifest reaches count.
 
 use bytes::Bytes;
-use hashfold_control::TableRows;
+use hashfold_control::{HistoryPoint, TableRows};
 use hashfold_model::{Handle, Hash};
 use hashfold_replication::ExportedRecord;
 use serde::{Deserialize, Serialize};
 
 pub const FORMAT_VERSION: u8 = 1;
 pub const MANIFEST_DIRECTORY: &str = "manifests/";
+/// The file with the sequence number of a recent manifest, from which a listing finds the last one.
+pub const HINT_NAME: &str = "manifest-hint";
 /// The size of each part of a large blob but the last.
 pub const PART_BYTES: u64 = 8 << 20;
 
@@ -20,7 +22,7 @@ pub struct Manifest {
     pub previous_hash: Hash,
     /// The only cluster that may append the next manifest, apart from a take-over.
     pub cluster_id: u64,
-    pub log_index: u64,
+    pub log_point: HistoryPoint,
     /// The control state after that entry.
     pub state: Bytes,
     /// The backup has everything that was confirmed before this time.
@@ -32,6 +34,8 @@ pub struct Manifest {
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Page {
+    /// The rows of all earlier pages are void, since the log has lost some of their entries.
+    pub clears_control_rows: bool,
     /// Each replaces the earlier row with its key.
     pub control_rows: TableRows,
     /// Each is merged with the other versions of its record.
@@ -50,7 +54,10 @@ pub enum Segment {
 
 impl Page {
     pub fn is_empty(&self) -> bool {
-        self.control_rows.is_empty() && self.records.is_empty() && self.segments.is_empty()
+        !self.clears_control_rows
+            && self.control_rows.is_empty()
+            && self.records.is_empty()
+            && self.segments.is_empty()
     }
 }
 

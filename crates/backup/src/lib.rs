@@ -2,6 +2,7 @@
 //!
 //! - `format` and `repository` define the files in the bucket, which `encryption` protects.
 //! - `driver` selects one node, whose `session` appends a manifest after each complete round.
+//! - `relay` lets the driver reach the bucket through another node.
 //! - `collector` reads the records of all nodes, and `segments` moves the objects' bytes.
 //! - `restore` founds a cluster from the manifests, and loads it.
 
@@ -9,6 +10,7 @@ mod collector;
 mod driver;
 mod encryption;
 mod format;
+mod relay;
 mod repository;
 mod restore;
 mod scratch;
@@ -28,7 +30,7 @@ use hashfold_store::Disk;
 use hashfold_transport::{Tasks, Transport};
 use repository::Repository;
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
+use std::sync::{Arc, atomic::AtomicU32};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum BackupError {
@@ -98,6 +100,8 @@ pub struct Backup {
     transport: Transport,
     driver: driver::DriverState,
     transfer_permits: tokio::sync::Semaphore,
+    /// The node that sends the driver's requests to the bucket.
+    relay_node: Arc<AtomicU32>,
 }
 
 impl std::fmt::Debug for Backup {
@@ -115,10 +119,19 @@ impl Backup {
     ) -> Arc<Self> {
         let transfer_permits = tokio::sync::Semaphore::new(segments::NODE_TRANSFER_COUNT);
         let driver = driver::DriverState::default();
-        let backup =
-            Arc::new(Self { options, control, replication, transport, driver, transfer_permits });
+        let relay_node = Arc::new(transport.get_local_index().into());
+        let backup = Arc::new(Self {
+            options,
+            control,
+            replication,
+            transport,
+            driver,
+            transfer_permits,
+            relay_node,
+        });
         backup.transport.register_weakly(&backup, collector::handle_export);
         backup.transport.register_weakly(&backup, driver::handle_wait);
+        backup.transport.register_weakly(&backup, relay::handle_request);
         backup.transport.register_weakly(&backup, segments::handle_upload);
         backup.transport.register_weakly(&backup, segments::handle_restore);
         backup.options.tasks.spawn(backup.clone().run_driver());

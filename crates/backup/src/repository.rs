@@ -1,6 +1,6 @@
 //! Reads and writes the encrypted files of one backup, and verifies its chain of manifests.
 
-use crate::format::{FORMAT_VERSION, MANIFEST_DIRECTORY, Manifest, Page};
+use crate::format::{FORMAT_VERSION, HINT_NAME, MANIFEST_DIRECTORY, Manifest, Page};
 use crate::format::{format_manifest_name, format_page_name};
 use crate::{BackupError, BackupKey, Result};
 use bytes::Bytes;
@@ -24,13 +24,21 @@ pub trait Bucket: Send + Sync {
 
     fn read_file<'a>(&'a self, name: &'a str) -> BoxFuture<'a, Result<Option<Vec<u8>>>>;
 
-    /// The names of the files in `directory`, which ends with a slash, without that directory.
-    fn list_files<'a>(&'a self, directory: &'a str) -> BoxFuture<'a, Result<Vec<String>>>;
+    /// The names of the files in `directory`, which ends with a slash, without that directory. It may omit
+    /// those whose whole names do not sort after `start_after`.
+    fn list_files<'a>(
+        &'a self,
+        directory: &'a str,
+        start_after: &'a str,
+    ) -> BoxFuture<'a, Result<Vec<String>>>;
 }
 
 pub trait BucketProvider: Send + Sync {
     /// Makes no request.
     fn open_bucket(&self, description: &[u8]) -> Result<Arc<dyn Bucket>>;
+
+    /// What [`Bucket::format_url`] precedes a name with, also if this node may not open the bucket.
+    fn format_url(&self, description: &[u8]) -> Result<String>;
 }
 
 #[derive(Clone)]
@@ -97,7 +105,21 @@ impl Repository {
 
     /// The highest sequence number. A missing manifest before it fails [`Self::visit_pages`].
     pub async fn count_manifests(&self) -> Result<u64> {
-        let names = self.bucket.list_files(MANIFEST_DIRECTORY).await?;
+        let hint = match self.read_value::<u64>(HINT_NAME).await {
+            Err(error @ BackupError::Unavailable(_)) => return Err(error),
+            hint => hint.unwrap_or(0),
+        };
+        match self.find_last_manifest(hint.saturating_sub(1)).await? {
+            // An operator has deleted the last manifests.
+            0 if hint > 0 => self.find_last_manifest(0).await,
+            sequence_number => Ok(sequence_number),
+        }
+    }
+
+    /// 0 if none follows `sequence_number`.
+    async fn find_last_manifest(&self, sequence_number: u64) -> Result<u64> {
+        let start_after = format_manifest_name(sequence_number);
+        let names = self.bucket.list_files(MANIFEST_DIRECTORY, &start_after).await?;
         Ok(names.iter().filter_map(|name| name.parse().ok()).max().unwrap_or(0))
     }
 

@@ -68,6 +68,16 @@ async fn merge_records(scratch: &ScratchTable, records: Vec<ExportedRecord>) -> 
     is_valid.then_some(()).ok_or_else(|| BackupError::Invalid("a record is invalid".into()))
 }
 
+fn delete_all_rows(table: &hashfold_store::Table) -> hashfold_store::Result<()> {
+    let mut next_key = Some(Hash::default());
+    while let Some(start) = next_key {
+        let rows = table.scan(start, PAGE_RECORD_COUNT)?;
+        next_key = rows.get(PAGE_RECORD_COUNT - 1).and_then(|(key, _)| key.get_successor());
+        table.write_batch(&Vec::from_iter(rows.iter().map(|(key, _)| (*key, None))))?;
+    }
+    Ok(())
+}
+
 async fn write_all_rows<F: Future<Output = Result<()>>>(
     scratch: &ScratchTable,
     write_rows: impl Fn(Vec<(Hash, Bytes)>) -> F,
@@ -105,14 +115,15 @@ impl Restore {
         Ok(Self { options, destination, repository, takes_over, control_table, founding_error })
     }
 
-    /// Appends a manifest of `cluster_id`, after which the previous writer can append none.
-    async fn fence_writer(&self, mut head: Head, cluster_id: u64) -> Result<Head> {
+    /// Appends a manifest of `cluster_id`, after which the previous writer can append none. Returns its
+    /// sequence number.
+    async fn fence_writer(&self, mut head: Head, cluster_id: u64) -> Result<u64> {
         self.repository.check_conditional_writes().await?;
         loop {
             let manifest = Manifest { previous_hash: head.hash, cluster_id, ..head.manifest };
             let number = head.sequence_number + 1;
             match retry_operation(|| self.repository.append_manifest(number, &manifest)).await? {
-                Some(hash) => return Ok(Head::new(number, hash, manifest)),
+                Some(_) => return Ok(number),
                 None => head = self.repository.read_head(number).await?,
             }
         }
@@ -121,23 +132,27 @@ impl Restore {
     async fn create_image(&self, cluster_id: u64) -> Result<ControlImage> {
         let repository = &self.repository;
         let manifest_count = repository.count_manifests().await?;
-        if manifest_count == 0 {
-            return Err(repository.create_error("", "holds no complete backup"));
-        }
-        let mut head = repository.read_head(manifest_count).await?;
-        if self.takes_over {
-            head = self.fence_writer(head, cluster_id).await?;
-        }
         let scratch = ScratchTable::create(&self.options).await?;
-        let write_rows = |Page { control_rows, .. }| {
+        let write_rows = |Page { clears_control_rows, control_rows, .. }| {
             scratch.use_table(move |table| {
+                if clears_control_rows {
+                    delete_all_rows(table)?;
+                }
                 let rows = control_rows.iter().map(|(key, value)| (*key, Some(&value[..])));
                 table.write_batch(&Vec::from_iter(rows))
             })
         };
-        self.visit_pages(head.sequence_number, head.hash, write_rows).await?;
-        let Manifest { state, log_index, complete_through_ms, .. } = head.manifest;
+        let mut head = repository.visit_pages(manifest_count, write_rows).await?;
+        // Only now, since a fence stops a surviving cluster's backup even if this restore fails.
+        if let Some(verified_head) = head.clone().filter(|_| self.takes_over) {
+            let fence_number = self.fence_writer(verified_head, cluster_id).await?;
+            head = repository.visit_pages_after(head, fence_number, write_rows).await?;
+        }
+        let head = head.ok_or_else(|| repository.create_error("", "holds no complete backup"))?;
+        let Manifest { state, log_point, complete_through_ms, .. } = head.manifest;
         let origin = BackupOrigin {
+            url: repository.bucket.format_url(""),
+            is_take_over: self.takes_over,
             sequence_number: head.sequence_number,
             manifest_hash: head.hash,
             complete_through_ms,
@@ -146,7 +161,7 @@ impl Restore {
         let (table, destination) =
             (scratch.table.clone(), self.takes_over.then(|| self.destination.clone()));
         *self.control_table.lock() = Some(scratch);
-        Ok(ControlImage::new(&state, log_index, table, origin, destination)?)
+        Ok(ControlImage::new(&state, log_point.get_index(), table, origin, destination)?)
     }
 
     async fn visit_pages<F: Future<Output = Result<()>>>(
@@ -179,6 +194,17 @@ impl Restore {
             let problem = "was not restored, because this node belongs to an existing cluster";
             return Err(self.repository.create_error("", problem));
         };
+        if origin.url != self.repository.bucket.format_url("")
+            || self.takes_over && !origin.is_take_over
+        {
+            let option = if origin.is_take_over { "with" } else { "without" };
+            let problem = format!(
+                "was not restored, because this node belongs to an earlier restore from {}, {option} \
+                 --take-over; use empty data directories",
+                origin.url
+            );
+            return Err(self.repository.create_error("", &problem));
+        }
         if is_loader && state.is_restoring() {
             let lost_object_count = self.load_data(backup, origin).await?;
             let command = Command::EndBackupRestore { lost_object_count };

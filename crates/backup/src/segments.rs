@@ -37,6 +37,18 @@ pub struct RestoreSegment {
 }
 define_rpc!(RestoreSegment, 602, Result<()>);
 
+/// `reply` is `None` if `node` is down.
+pub fn flatten_reply<T>(
+    node: NodeIndex,
+    reply: Option<Result<Result<T>, impl ToString>>,
+) -> Result<T> {
+    match reply {
+        Some(Ok(result)) => result,
+        Some(Err(error)) => Err(BackupError::Unavailable(error.to_string())),
+        None => Err(BackupError::Unavailable(format!("node {node} is down"))),
+    }
+}
+
 impl Backup {
     /// The segments that the whole cluster transfers at once.
     pub(crate) fn count_transfers(&self) -> usize {
@@ -57,11 +69,8 @@ impl Backup {
         let node = node.unwrap_or(self.transport.get_local_index());
         let size_bytes: u64 = objects.filter(is_large_blob).map(|handle| handle.size).sum();
         let timeout = BASE_TIMEOUT + Duration::from_secs(size_bytes / MIN_BYTES_PER_SECOND);
-        match self.control.run_while_up(node, self.transport.call(node, request, timeout)).await {
-            Some(Ok(result)) => result,
-            Some(Err(error)) => Err(BackupError::Unavailable(error.to_string())),
-            None => Err(BackupError::Unavailable(format!("node {node} is down"))),
-        }
+        let call = self.transport.call(node, request, timeout);
+        flatten_reply(node, self.control.run_while_up(node, call).await)
     }
 
     async fn upload_blob(

@@ -9,22 +9,25 @@ mod objects;
 mod summaries;
 
 use crate::collector::{Collector, Cursors};
-use crate::format::{FileId, Manifest, Page, format_page_name};
+use crate::format::{FileId, HINT_NAME, Manifest, Page, format_page_name};
 use crate::repository::{Head, Repository};
 use crate::{Backup, BackupError, Result};
 use bytes::Bytes;
 use catalog::Catalog;
-use hashfold_control::{Capture, TableRows};
+use hashfold_control::{Capture, HistoryPoint, TableRows};
 use hashfold_model::Hash;
 use hashfold_replication::{ExportedRecord, TableId};
 use objects::ObjectQueue;
 use std::time::{Duration, UNIX_EPOCH};
 
-const MAX_PAGE_ENTRY_COUNT: usize = 64 << 10;
+/// A page ends with the first entry that takes it to this size.
+const MAX_PAGE_BYTES: usize = 4 << 20;
+/// In manifests. One request lists 1,000.
+const HINT_INTERVAL: u64 = 32;
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 pub struct CompleteRound {
-    pub log_index: u64,
+    pub log_point: HistoryPoint,
     pub started_at_ms: u64,
     pub lost_object_count: u64,
 }
@@ -42,6 +45,9 @@ pub struct Session<'a> {
     objects: ObjectQueue,
     page_ids: Vec<FileId>,
     page: Page,
+    page_bytes: usize,
+    /// The entry through which the manifests, `page_ids` and `page` have the control table.
+    log_point: HistoryPoint,
 }
 
 impl Backup {
@@ -62,28 +68,34 @@ impl Backup {
 
 impl<'a> Session<'a> {
     pub async fn open(backup: &'a Backup, destination: Bytes) -> Result<Self> {
-        let repository = backup.options.open_repository(&destination)?;
+        let repository = backup.open_relayed_repository(&destination)?;
         let manifest_count = repository.count_manifests().await?;
         repository.check_writer(manifest_count, backup.control.get_cluster_id()).await?;
         let catalog = Catalog::create(&backup.options).await?;
         let head = catalog.load_manifests(&repository, manifest_count).await?;
-        let saved_log_index = head.as_ref().map_or(0, |head| head.manifest.log_index);
+        // It commits an entry, so this node has then applied all that the log has kept.
+        let capture = Capture::start(&backup.control, rand::random()).await?;
+        let saved_point = head.as_ref().map(|head| head.manifest.log_point).unwrap_or_default();
+        let clears_control_rows = !backup.control.has_applied(saved_point);
+        let log_point = if clears_control_rows { HistoryPoint::default() } else { saved_point };
         let mut session = Self {
             backup,
             destination,
             repository,
             head,
-            capture: Capture::start(&backup.control, rand::random()).await?,
+            capture,
             cursors: Cursors::default(),
             catalog,
             objects: ObjectQueue::default(),
             page_ids: Vec::new(),
-            page: Page::default(),
+            page: Page { clears_control_rows, ..Page::default() },
+            page_bytes: 0,
+            log_point,
         };
         let mut next_key = Some(Hash::default());
         while let Some(start) = next_key {
             let rows;
-            (rows, next_key) = session.capture.scan_rows(start, saved_log_index).await?;
+            (rows, next_key) = session.capture.scan_rows(start, log_point.get_index()).await?;
             session.add_control_rows(rows).await;
         }
         Ok(session)
@@ -115,6 +127,10 @@ impl<'a> Session<'a> {
             return Ok(Err(error.into()));
         }
         let mut changes = self.capture.take_changes().await?;
+        let log_point = changes.log_point;
+        if !self.backup.control.has_applied(std::mem::replace(&mut self.log_point, log_point)) {
+            return Err(BackupError::Unavailable("the log has lost committed entries".into()));
+        }
         self.add_control_rows(std::mem::take(&mut changes.rows)).await;
         self.begin_uploads(std::mem::take(&mut changes.closed_epochs)).await?;
         let mut collector = Collector::new(self.backup, &self.cursors);
@@ -132,15 +148,16 @@ impl<'a> Session<'a> {
             Err(error) => return Ok(Err(error)),
         };
         // After the read barrier of `check_completeness`, this node knows each tenant in the records.
-        let (log_index, state) = (changes.log_index, self.capture.encode_state(changes).await);
-        self.append_manifest(log_index, state, started_at_ms).await?;
-        Ok(Ok(CompleteRound { log_index, started_at_ms, lost_object_count }))
+        let state = self.capture.encode_state(changes).await;
+        self.append_manifest(state, started_at_ms).await?;
+        Ok(Ok(CompleteRound { log_point, started_at_ms, lost_object_count }))
     }
 
     async fn add_control_rows(&mut self, rows: TableRows) {
-        for chunk in rows.chunks(MAX_PAGE_ENTRY_COUNT) {
-            self.page.control_rows.extend_from_slice(chunk);
-            self.write_full_page().await;
+        for row in rows {
+            let size_bytes = size_of_val(&row) + row.1.len();
+            self.page.control_rows.push(row);
+            self.grow_page(size_bytes).await;
         }
     }
 
@@ -148,26 +165,34 @@ impl<'a> Session<'a> {
         let (objects, mut records): (Vec<_>, Vec<_>) =
             records.into_iter().partition(|record| record.table == TableId::Objects);
         records.extend(self.queue_objects(objects).await?);
-        self.page.records.extend(self.catalog.add_new_records(records).await?);
-        self.write_full_page().await;
+        for record in self.catalog.add_new_records(records).await? {
+            let size_bytes = size_of_val(&record) + record.value.len();
+            self.page.records.push(record);
+            self.grow_page(size_bytes).await;
+        }
         if self.objects.is_full() {
             self.upload_objects().await?;
         }
         Ok(())
     }
 
-    async fn write_full_page(&mut self) {
-        let Page { control_rows, records, segments } = &self.page;
-        let handle_count: usize = segments.iter().map(|segment| segment.get_handles().len()).sum();
-        if control_rows.len() + records.len() + handle_count >= MAX_PAGE_ENTRY_COUNT {
-            let (id, page) = (rand::random(), std::mem::take(&mut self.page));
+    fn take_page(&mut self) -> Page {
+        self.page_bytes = 0;
+        std::mem::take(&mut self.page)
+    }
+
+    /// Counts a new entry of `size_bytes`, and writes the page if it is full.
+    async fn grow_page(&mut self, size_bytes: usize) {
+        self.page_bytes += size_bytes;
+        if self.page_bytes >= MAX_PAGE_BYTES {
+            let (id, page) = (rand::random(), self.take_page());
             let name = format_page_name(id);
             self.backup.retry_request(|| self.repository.write_value(&name, &page)).await;
             self.page_ids.push(id);
         }
     }
 
-    async fn append_manifest(&mut self, log_index: u64, state: Bytes, time_ms: u64) -> Result<()> {
+    async fn append_manifest(&mut self, state: Bytes, time_ms: u64) -> Result<()> {
         let has_same_state = self.head.as_ref().is_some_and(|head| head.manifest.state == state);
         if has_same_state && self.page.is_empty() && self.page_ids.is_empty() {
             return Ok(());
@@ -175,11 +200,11 @@ impl<'a> Session<'a> {
         let manifest = Manifest {
             previous_hash: self.head.as_ref().map(|head| head.hash).unwrap_or_default(),
             cluster_id: self.backup.control.get_cluster_id(),
-            log_index,
+            log_point: self.log_point,
             state,
             complete_through_ms: time_ms,
             page_ids: std::mem::take(&mut self.page_ids),
-            last_page: std::mem::take(&mut self.page),
+            last_page: self.take_page(),
         };
         let number = self.head.as_ref().map_or(0, |head| head.sequence_number) + 1;
         let append = || self.repository.append_manifest(number, &manifest);
@@ -188,6 +213,11 @@ impl<'a> Session<'a> {
         })?;
         let head = self.head.insert(Head::new(number, hash, manifest));
         self.catalog.save_summaries(&self.repository, head).await;
+        if number.is_multiple_of(HINT_INTERVAL)
+            && let Err(error) = self.repository.write_value(HINT_NAME, &number).await
+        {
+            tracing::debug!(%error, "cannot save the hint");
+        }
         Ok(())
     }
 }

@@ -20,6 +20,7 @@ use std::path::{Path, PathBuf};
 
 const FORMAT_VERSION: u32 = 1;
 const ORIGIN_FILE: &str = "origin";
+const FINISHED_RESTORE_FILE: &str = "restore-finished";
 const RESTORE_SOURCE_FILE: &str = "restore-source";
 const SHARED_PORTS_FILE: &str = "shared-ports";
 
@@ -163,7 +164,20 @@ impl ClusterDirectory {
     }
 
     pub fn save_restore_source(&self, source: &str) -> io::Result<()> {
+        if self.has_finished_restore() {
+            let marker = self.path.join(FINISHED_RESTORE_FILE);
+            std::fs::remove_file(&marker).map_err(|error| add_path(&marker, error))?;
+        }
         write_private_file(&self.path.join(RESTORE_SOURCE_FILE), source.as_bytes())
+    }
+
+    /// Whether `cluster up` has seen the end of that restore.
+    pub fn has_finished_restore(&self) -> bool {
+        self.path.join(FINISHED_RESTORE_FILE).exists()
+    }
+
+    pub fn record_finished_restore(&self) -> io::Result<()> {
+        write_private_file(&self.path.join(FINISHED_RESTORE_FILE), &[])
     }
 
     /// Records the path, and whether the saved ports were assigned for it.

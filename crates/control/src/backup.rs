@@ -8,7 +8,7 @@ pub use capture::{Capture, CaptureSlot, ControlChanges, TableRows};
 pub use image::{ControlImage, ImageSource};
 pub(crate) use {capture::CapturedRecords, image::import_table};
 
-use crate::Control;
+use crate::{Control, HistoryPoint};
 use bytes::Bytes;
 use hashfold_model::Hash;
 use hashfold_transport::watch;
@@ -34,6 +34,9 @@ pub struct BackupSettings {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BackupOrigin {
+    pub url: String,
+    /// The cluster has fenced the backup's previous writer.
+    pub is_take_over: bool,
     /// The sequence number and the hash of the last manifest that is restored.
     pub sequence_number: u64,
     pub manifest_hash: Hash,
@@ -68,6 +71,11 @@ impl Control {
 
     pub fn subscribe_backup_state(&self) -> watch::Receiver<Arc<BackupState>> {
         self.shared.backup.subscribe()
+    }
+
+    /// Whether the applied entries include those through `point`. An unnoticed rollback may have lost them.
+    pub fn has_applied(&self, point: HistoryPoint) -> bool {
+        self.shared.state.borrow().continues(point)
     }
 
     pub fn get_cluster_id(&self) -> u64 {

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 /// Every method of the product is below this. Others count only toward the totals.
-const METHOD_COUNT: usize = 600;
+const METHOD_COUNT: usize = 700;
 
 /// Totals since the node started. Bytes are message bodies; calls to the node itself are excluded.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -146,8 +146,11 @@ impl Session<'_> {
         }
         self.objects.unreadable.extend(records);
         self.catalog.add_segments(&segments).await?;
-        self.page.segments.extend(segments);
-        self.write_full_page().await;
+        for segment in segments {
+            let size_bytes = size_of_val(&segment) + size_of_val(segment.get_handles());
+            self.page.segments.push(segment);
+            self.grow_page(size_bytes).await;
+        }
         Ok(())
     }
 

@@ -4,7 +4,7 @@
 //! state after it. The scanned rows, overridden by the reported ones, are the table of that state.
 
 use crate::record::{Record, Records, derive_marker_key};
-use crate::state::State;
+use crate::state::{HistoryPoint, State};
 use crate::{Command, Control, ControlError};
 use bytes::Bytes;
 use hashfold_model::{Hash, TenantId};
@@ -72,7 +72,7 @@ impl Records for CapturedRecords<'_> {
 }
 
 pub struct ControlChanges {
-    pub log_index: u64,
+    pub log_point: HistoryPoint,
     /// The state after that entry.
     state: State,
     /// The rows that were written since the previous call.
@@ -149,7 +149,7 @@ impl Capture {
             let rows = std::mem::take(&mut captured.rows);
             drop(slot);
             Some(ControlChanges {
-                log_index: state.position.index,
+                log_point: state.get_history_point(),
                 closed_epochs: state.list_closed_epochs(),
                 state,
                 rows: rows.into_iter().collect(),

@@ -1,10 +1,10 @@
 //! One data directory of a backup: how it compares with the others, and the operator's mark on it.
 
-use crate::ControlError;
 use crate::consensus::SavedState;
 use crate::entry::{Entry, Payload, Position};
 use crate::log_file::{LogContents, LogFile};
 use crate::state::{RestorePoint, State};
+use crate::{BackupSettings, ControlError};
 use hashfold_model::{ClusterView, NodeIndex, REPLICA_COUNT};
 use hashfold_store::Disk;
 use hashfold_transport::Tasks;
@@ -137,6 +137,8 @@ pub(super) fn list_members(saved: &SavedState, entries: &[Entry]) -> BTreeSet<No
 pub struct DirectoryCopy {
     pub summary: CopySummary,
     pub members: BTreeSet<NodeIndex>,
+    /// Of the continuous backup, which a restore stops.
+    pub backup_settings: Option<BackupSettings>,
     /// `Some` if the directory is marked for a restore.
     pub absent_nodes: Option<BTreeSet<NodeIndex>>,
     /// For the next mark: the number of object records, modulo their number of copies, in equal parts of
@@ -159,6 +161,7 @@ impl DirectoryCopy {
         Ok(index.zip(saved.list_entries()).map(|(index, entries)| Self {
             summary: CopySummary::new(index, &saved, &entries),
             members: list_members(&saved, &entries),
+            backup_settings: saved.checkpoint.clone().compute_backup_settings(&entries),
             disk_nonce: mark.as_ref().map(|mark| mark.disk_nonce),
             absent_nodes: mark.map(|mark| mark.absent_nodes),
             record_counts: None,

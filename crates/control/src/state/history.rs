@@ -32,6 +32,12 @@ pub struct HistoryPoint {
     start: Option<TermStart>,
 }
 
+impl HistoryPoint {
+    pub fn get_index(self) -> u64 {
+        self.index
+    }
+}
+
 impl TermStart {
     fn contradicts(&self, other: &Self) -> bool {
         (self.term, self.first_index) != (other.term, other.first_index)
@@ -62,6 +68,11 @@ impl State {
         }
         let mut earlier_starts = starts.iter().rev().filter(|s| s.first_index <= point.index);
         earlier_starts.next().is_some_and(|start| start.contradicts(&other))
+    }
+
+    /// Whether this state follows the entries through `point`.
+    pub fn continues(&self, point: HistoryPoint) -> bool {
+        point.index <= self.position.index && !self.contradicts(point)
     }
 
     /// The first entry at which the logs of this state and `other` may differ.

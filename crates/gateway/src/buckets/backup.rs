@@ -26,10 +26,18 @@ impl S3Provider {
     }
 }
 
+fn parse_destination(description: &[u8]) -> Result<BackupDestination> {
+    Ok(serde_json::from_slice(description).map_err(ApiError::from_invalid_input)?)
+}
+
 impl BucketProvider for S3Provider {
+    fn format_url(&self, description: &[u8]) -> Result<String> {
+        let BackupDestination { bucket, prefix } = parse_destination(description)?;
+        Ok(bucket.format_url(&if prefix.is_empty() { prefix } else { prefix + "/" }))
+    }
+
     fn open_bucket(&self, description: &[u8]) -> Result<Arc<dyn Bucket>> {
-        let BackupDestination { bucket, mut prefix } =
-            serde_json::from_slice(description).map_err(ApiError::from_invalid_input)?;
+        let BackupDestination { bucket, mut prefix } = parse_destination(description)?;
         let bucket = self.0.open_bucket(bucket)?;
         if !prefix.is_empty() {
             bucket.parse_key(&prefix)?;
@@ -89,12 +97,17 @@ impl Bucket for BackupBucket {
         .boxed()
     }
 
-    fn list_files<'a>(&'a self, directory: &'a str) -> BoxFuture<'a, Result<Vec<String>>> {
+    fn list_files<'a>(
+        &'a self,
+        directory: &'a str,
+        start_after: &'a str,
+    ) -> BoxFuture<'a, Result<Vec<String>>> {
         async move {
             let prefix = format!("{}{directory}", self.prefix);
+            let mut offset = Some(format!("{}{start_after}", self.prefix));
             let (mut names, mut page_token) = (Vec::new(), None);
             loop {
-                let page = self.bucket.list_page(&prefix, true, page_token).await?;
+                let page = self.bucket.list_page(&prefix, true, offset.take(), page_token).await?;
                 let keys =
                     page.objects.iter().filter_map(|object| object.key.strip_prefix(&prefix));
                 names.extend(keys.map(String::from));

@@ -263,6 +263,7 @@ impl OpenBucket {
         &self,
         prefix: &str,
         is_recursive: bool,
+        start_after: Option<String>,
         page_token: Option<String>,
     ) -> Result<BucketPage> {
         if prefix.len() > MAX_KEY_BYTES || page_token.iter().any(|t| t.len() > MAX_TOKEN_BYTES) {
@@ -273,6 +274,7 @@ impl OpenBucket {
         let delimiter = (!is_recursive).then_some("/".into());
         let options = PaginatedListOptions {
             delimiter,
+            offset: start_after,
             page_token: page_token.clone(),
             ..Default::default()
         };

@@ -53,7 +53,7 @@ async fn list_bucket(
     let BucketListRequest { bucket, prefix, is_recursive, page_token } =
         gateway.read_json(caller.tenant, body).await?;
     let bucket = gateway.buckets.open_bucket(bucket)?;
-    Ok(Json(bucket.list_page(&prefix, is_recursive, page_token).await?))
+    Ok(Json(bucket.list_page(&prefix, is_recursive, None, page_token).await?))
 }
 
 /// Get the size and version of each of a list of keys, or null for an absent one

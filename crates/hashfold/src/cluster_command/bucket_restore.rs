@@ -39,6 +39,12 @@ impl RestoreArguments {
             "--restore-from needs a directory without a running cluster, unless the same options \
              have started it"
         );
+        // Its nodes would start without reading the backup, which would pass for a verification.
+        ensure!(
+            is_new || directory.is_running() || !directory.has_finished_restore(),
+            "the directory holds the stopped cluster of an earlier restore; start it without \
+             --restore-from, or restore into a new directory"
+        );
         Ok(())
     }
 
@@ -75,7 +81,9 @@ impl RestoreArguments {
 
     pub async fn report_restore(&self, path: &Path) -> Result<()> {
         if self.restore_from.is_some() {
-            let client = Client::new(ClusterDirectory::open(path)?.get_client_options()?)?;
+            let directory = ClusterDirectory::open(path)?;
+            directory.record_finished_restore()?;
+            let client = Client::new(directory.get_client_options()?)?;
             // The admin token may have been revoked, which does not fail the start.
             let status = client.get_backup_status(false).await.unwrap_or_default();
             status.restore.iter().for_each(|restore| eprintln!("{}", format_restore(restore)));

@@ -325,6 +325,221 @@ fn a_restarted_driver_reads_few_manifests_and_uploads_no_object_again() {
     }
 }
 
+fn find_driver(node_count: u32) -> usize {
+    ClusterView::new(1, (0..node_count).map(Member::new_voter).collect()).select_holders(0)[0]
+        as usize
+}
+
+/// The total size of the requests for the nodes' records, and of their replies, on node `index`.
+fn read_export_bytes(cluster: &Cluster, index: usize) -> u64 {
+    let (endpoint, token) = (cluster.get_node(index).endpoint, cluster.get_client_options().token);
+    let metrics = send_request(&endpoint, Some(&token), "GET /metrics", b"").expect_status(200);
+    let (text, prefix) =
+        (String::from_utf8(metrics.body).unwrap(), "peer_request_bytes_total{method=\"600\"} ");
+    text.lines().find_map(|line| line.split_once(prefix)).unwrap().1.parse().unwrap()
+}
+
+#[test]
+fn a_synchronous_cluster_with_an_old_backup_returns_results_after_its_driver_stops() {
+    let bucket = Bucket::start();
+    let (source, driver) = (bucket.start_cluster(5), find_driver(5));
+    bucket.run_command(&source, &["backup", "start", "--synchronous", URL]).expect_status(0);
+    // Each upload takes at least one manifest.
+    for seed in 0..1500 {
+        send_operator_request(&source, "PUT /v1/objects", &generate_bytes(8, seed))
+            .expect_status(200);
+        wait_until("a current backup", || {
+            send_operator_request(&source, "GET /v1/backup", b"").parse_json()["is_current"] == true
+        });
+    }
+    source.expect_success(&["cluster", "ok-to-stop", &driver.to_string(), "--wait", "180"]);
+    bucket.server.inject_faults(|_| {
+        Some(Fault::Defer(Box::new(|| {
+            std::thread::sleep(std::time::Duration::from_millis(250));
+            None
+        })))
+    });
+    source.kill_nodes(&[driver]);
+    bucket.server.take_requests();
+    run_echo(&source, "after the failover");
+    let requests = bucket.server.take_requests();
+    let (listings, reads): (Vec<_>, Vec<_>) = (requests.iter())
+        .filter(|head| head.starts_with("GET"))
+        .partition(|head| head.contains("list-type"));
+    assert!(reads.len() < 100, "the successor has read {} files", reads.len());
+    let is_partial = |head: &&String| {
+        head.contains("start-after=backup%2Fmanifests%2F0000000014")
+            || head.contains("start-after=backup%2Fmanifests%2F0000000015")
+    };
+    assert!(!listings.is_empty() && listings.iter().all(is_partial), "{listings:?}");
+}
+
+/// Runs `count` steps whose records have a diagnostic of 4,000 bytes.
+fn run_failing_steps(cluster: &Cluster, count: u32) {
+    let mut graph = GraphText::new();
+    for index in 0..count {
+        graph.add_step(&format!("step-{index}"), &format!("exit 1 {index:04000}"), &[]);
+    }
+    graph.write_file(&cluster.workspace, "failures.jsonl");
+    let output = cluster.run_command(&["run", "failures.jsonl"]);
+    assert_eq!(get_count(&output.get_last_record(), "execution_count"), u64::from(count));
+}
+
+/// An expected failure: `journal/bugs/one-restart-stops-synchronous-cluster.md`.
+#[test]
+#[should_panic(expected = "the successor reads all records")]
+fn the_successor_of_a_driver_reads_only_new_records() {
+    let bucket = Bucket::start();
+    let (source, driver) = (bucket.start_cluster(5), find_driver(5));
+    run_failing_steps(&source, 500);
+    bucket.run_command(&source, &["backup", "start", URL]).expect_status(0);
+    wait_until_current(&source);
+    let sum_export_bytes = || -> u64 {
+        (0..5).filter(|node| *node != driver).map(|node| read_export_bytes(&source, node)).sum()
+    };
+    let first_bytes = sum_export_bytes();
+    source.kill_nodes(&[driver]);
+    wait_until_current(&source);
+    let second_bytes = sum_export_bytes() - first_bytes;
+    assert!(
+        second_bytes < first_bytes / 2,
+        "the successor reads all records: {second_bytes} bytes"
+    );
+}
+
+#[test]
+fn large_records_fill_pages_of_a_bounded_size() {
+    let bucket = Bucket::start();
+    let source = bucket.start_cluster(1);
+    run_failing_steps(&source, 2500);
+    bucket.run_command(&source, &["backup", "start", URL]).expect_status(0);
+    wait_until_current(&source);
+    let mut requests = bucket.server.take_requests();
+    requests.retain(|head| head.starts_with("PUT") && !head.contains("/objects/"));
+    let lines = requests.iter().flat_map(|head| head.lines());
+    let sizes = Vec::from_iter(
+        lines.filter_map(|l| l.strip_prefix("content-length: ")?.parse::<u64>().ok()),
+    );
+    assert!(
+        sizes.iter().sum::<u64>() > 8 << 20 && sizes.iter().all(|size| *size < 5 << 20),
+        "{sizes:?}"
+    );
+    source.kill_all_nodes();
+    let restored = bucket.restore_cluster(&source, 1, &[URL]);
+    restored.workspace.write_file("failures.jsonl", source.workspace.read_file("failures.jsonl"));
+    let summary = restored.run_command(&["run", "failures.jsonl"]).get_last_record();
+    assert_eq!(get_count(&summary, "execution_count"), 0);
+}
+
+#[test]
+fn a_backup_continues_if_only_its_driver_cannot_use_the_bucket() {
+    let bucket = Bucket::start();
+    let (source, driver) = (bucket.start_cluster(3), find_driver(3));
+    bucket.run_command(&source, &["backup", "start", "--synchronous", URL]).expect_status(0);
+    source.kill_nodes(&[driver]);
+    // Without the variables, it allows no bucket endpoint.
+    source.start_node(driver, &[]);
+    source.expect_success(&["cluster", "ok-to-stop", "--wait", "180"]);
+    let hash = put_bytes(&source, b"upload");
+    wait_until_current(&source);
+    let restored = bucket.restore_cluster(&source, 1, &[URL]);
+    assert_eq!(restored.expect_success(&["get", &hash]).stdout, b"upload");
+}
+
+#[test]
+fn a_take_over_of_a_backup_with_a_missing_manifest_does_not_fence_its_writer() {
+    let bucket = Bucket::start();
+    let source = bucket.start_cluster(1);
+    bucket.run_command(&source, &["backup", "start", URL]).expect_status(0);
+    for seed in 0..3 {
+        put_bytes(&source, &generate_bytes(8, seed));
+        wait_until_current(&source);
+    }
+    bucket.send_request("DELETE /data/backup/manifests/000000000002", b"");
+    let (successor, arguments) = (
+        source.copy_credentials(),
+        ["cluster", "up", "--nodes", "1", "--restore-from", URL, "--take-over"],
+    );
+    bucket.run_command(&successor, &arguments).expect_invalid_input(&["000000000002 is missing"]);
+    put_bytes(&source, b"later upload");
+    wait_until_current(&source);
+}
+
+#[test]
+fn a_renamed_cluster_does_not_serve_without_its_synchronous_backup() {
+    let bucket = Bucket::start();
+    let source = bucket.start_cluster(1);
+    bucket.run_command(&source, &["backup", "start", "--synchronous", URL]).expect_status(0);
+    source.kill_all_nodes();
+    std::fs::rename(source.workspace.get_path("cluster"), source.workspace.get_path("renamed"))
+        .unwrap();
+    let outputs = ["up", "restore", "up", "down"]
+        .map(|name| source.run_command(&["cluster", name, "--cluster", "renamed"]));
+    let [refusal, outputs @ ..] = outputs;
+    refusal.expect_invalid_input(&["would stop its synchronous backup"]);
+    outputs.into_iter().for_each(|output| drop(output.expect_status(0)));
+}
+
+#[test]
+fn a_restore_refuses_the_directories_of_an_earlier_one() {
+    let bucket = Bucket::start();
+    let source = bucket.start_cluster(1);
+    bucket.run_command(&source, &["backup", "start", URL]).expect_status(0);
+    wait_until_current(&source);
+    let restored = bucket.restore_cluster(&source, 1, &[URL]);
+    restored.kill_all_nodes();
+    let repeat_restore = |options: &[&str]| {
+        bucket.run_command(&restored, &[&["cluster", "up", "--restore-from"], options].concat())
+    };
+    repeat_restore(&[URL]).expect_invalid_input(&["an earlier restore"]);
+    // Only the nodes can check this on real machines.
+    std::fs::remove_file(restored.workspace.get_path("cluster/restore-finished")).unwrap();
+    for options in [&[URL, "--take-over"][..], &["s3://data/other"]] {
+        repeat_restore(options)
+            .expect_invalid_input(&["an earlier restore", "without --take-over"]);
+    }
+}
+
+#[test]
+fn a_backup_forgets_the_deletions_that_a_rollback_has_taken_from_the_log() {
+    let bucket = Bucket::start();
+    let source = bucket.start_cluster(5);
+    let start_only = |nodes: [usize; 3]| {
+        source.kill_all_nodes();
+        // A node serves only with a majority.
+        std::thread::scope(|scope| {
+            for node in nodes {
+                let (source, variables) = (&source, bucket.list_variables());
+                scope.spawn(move || source.start_node(node, &variables));
+            }
+        });
+    };
+    // Tombstones are read only for a tenant whose log has a removal.
+    source.expect_success(&["delete", &put_bytes(&source, b"unrelated")]);
+    bucket.run_command(&source, &["backup", "start", URL]).expect_status(0);
+    wait_until_current(&source);
+    source.kill_all_nodes();
+    let (disk, copy) =
+        (source.workspace.get_path("cluster/node-2"), source.workspace.get_path("copy"));
+    crate::copy_directory(&disk, &copy);
+    start_only([0, 1, 2]);
+    let blobs = Vec::from_iter((0..8).map(|seed| generate_bytes(100, seed)));
+    blobs
+        .iter()
+        .for_each(|bytes| _ = source.expect_success(&["delete", &put_bytes(&source, bytes)]));
+    wait_until_current(&source);
+    source.kill_all_nodes();
+    std::fs::remove_dir_all(&disk).and_then(|()| std::fs::rename(&copy, &disk)).unwrap();
+    start_only([2, 3, 4]);
+    let hashes = Vec::from_iter(blobs.iter().map(|bytes| put_bytes(&source, bytes)));
+    wait_until_current(&source);
+    source.kill_all_nodes();
+    let restored = bucket.restore_cluster(&source, 1, &[URL]);
+    for (hash, bytes) in hashes.iter().zip(blobs) {
+        assert_eq!(restored.expect_success(&["get", hash]).stdout, bytes);
+    }
+}
+
 /// The nodes of an interrupted `cluster up` keep running.
 #[test]
 fn a_restore_is_repeated_beside_its_own_nodes_but_not_beside_others() {
@@ -430,8 +645,7 @@ fn a_round_does_not_skip_the_objects_of_nodes_that_fail_during_it() {
     });
     bucket.run_command(&source, &["backup", "start", URL]).expect_status(0);
     wait_until("an upload of objects", || refusals.try_recv().is_ok());
-    let view = ClusterView::new(1, (0..7).map(Member::new_voter).collect());
-    let driver = view.select_holders(0)[0] as usize;
+    let driver = find_driver(7);
     source.kill_nodes(&[1, 2, 3].map(|offset| (driver + offset) % 7));
     drop(refusals);
     let mut status = Value::Null;

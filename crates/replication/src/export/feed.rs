@@ -12,6 +12,8 @@ use serde::{Deserialize, Serialize};
 use std::{collections::VecDeque, sync::Arc};
 
 const PAGE_RECORD_COUNT: usize = 8192;
+/// A page ends with the first record that takes it to this size. Diagnostics make records large.
+const PAGE_BYTES: usize = 2 << 20;
 /// A longer feed is discarded, and its reader scans again.
 const MAX_FEED_BYTES: usize = 128 << 20;
 
@@ -54,6 +56,15 @@ pub struct RecordFeed(Mutex<Option<Feed>>);
 
 fn measure_entry(record: &ExportedRecord) -> usize {
     size_of::<ExportedRecord>() + record.value.len()
+}
+
+fn take_page(records: impl Iterator<Item = ExportedRecord>) -> Vec<ExportedRecord> {
+    let mut size_bytes = 0;
+    let has_space = |record: &ExportedRecord| {
+        size_bytes += record.value.len();
+        size_bytes - record.value.len() < PAGE_BYTES
+    };
+    records.take(PAGE_RECORD_COUNT).take_while(has_space).collect()
 }
 
 impl State {
@@ -99,14 +110,17 @@ impl State {
                 drop(slot);
                 let page = self.get_table(table).table.scan(start, PAGE_RECORD_COUNT);
                 let page = log_storage_error(page)?;
-                let last_entry = page.get(PAGE_RECORD_COUNT - 1);
-                let next_cursor = match last_entry.and_then(|(key, _)| key.get_successor()) {
+                let scanned_count = page.len();
+                let convert_entry = |(key, value)| ExportedRecord { table, key, value };
+                let records = take_page(page.into_iter().map(convert_entry));
+                let has_more = records.len() < scanned_count || scanned_count == PAGE_RECORD_COUNT;
+                let last_record = records.last().filter(|_| has_more);
+                let next_cursor = match last_record.and_then(|record| record.key.get_successor()) {
                     Some(start) => ExportCursor::Scan { table, start },
                     None if table == TableId::Objects => create_scan(TableId::Steps),
                     None => ExportCursor::Feed { offset: 0 },
                 };
-                let convert_entry = |(key, value)| ExportedRecord { table, key, value };
-                (page.into_iter().map(convert_entry).collect(), next_cursor)
+                (records, next_cursor)
             }
             ExportCursor::Feed { offset } => {
                 (feed.first_offset..=end_offset).contains(&offset).then_some(())?;
@@ -114,7 +128,7 @@ impl State {
                     feed.size_bytes -= measure_entry(&record);
                 }
                 feed.first_offset = offset;
-                let records = Vec::from_iter(feed.records.iter().take(PAGE_RECORD_COUNT).cloned());
+                let records = take_page(feed.records.iter().cloned());
                 let offset = offset + records.len() as u64;
                 (records, ExportCursor::Feed { offset })
             }
