@@ -16,7 +16,7 @@ A node forgot the time of the first `ok-to-stop` at its restart, and dropped its
 
 A node that starts with data asks eight peers for that time, and drops no part before one has answered.
 
-A drain has no such fix. It must empty the node, and once the remaining nodes are copied, no placement gets its data into the backup. The restore reports that loss.
+[A marker file](full-restart-leaves-rolling-backup-incomplete.md) later replaced that, and a drain got [its own fix](drain-leaves-rolling-backup-incomplete.md).
 
 ## Cost
 

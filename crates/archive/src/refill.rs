@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
 pub const QUERY_TIMEOUT: Duration = Duration::from_secs(30);
 /// The fragments that all nodes together list in one round.
@@ -263,9 +263,12 @@ impl State {
                 Ok(()) => retry_delay = MIN_RETRY_DELAY,
                 Err(error) => {
                     tracing::debug!(%error, "cannot rebuild all lost fragments yet");
-                    retry_delay = match timeout(retry_delay, views.changed()).await {
-                        Ok(_) => MIN_RETRY_DELAY,
-                        Err(_) => MAX_RETRY_DELAY.min(2 * retry_delay),
+                    retry_delay = tokio::select! {
+                        biased;
+                        _ = views.changed() => MIN_RETRY_DELAY,
+                        () = self.replication.wait_for_retry(retry_delay) => {
+                            MAX_RETRY_DELAY.min(2 * retry_delay)
+                        }
                     };
                     tokio::time::sleep(MIN_RETRY_DELAY).await;
                 }

@@ -72,7 +72,8 @@ enum JoinReply {
     NoCluster,
     /// A cluster exists, and has not admitted the applicant yet.
     Pending,
-    /// The directory is a copy, and its member was removed or has another address.
+    /// The directory is a copy, and its member has another address. Or the copy is not marked for a
+    /// restore, and its member was removed.
     Refused,
     /// See [`Application::is_authorized`].
     Unauthorized,
@@ -185,9 +186,13 @@ impl Joiner {
         let Some(membership) = self.control.read_current_membership().await else {
             return Some(JoinReply::Pending);
         };
-        let is_permitted = membership.members.get(&applicant.index).is_some_and(|member| {
-            !member.has_machine() || member.descriptor.address == applicant.descriptor.address
-        });
+        let is_permitted = match membership.members.get(&applicant.index) {
+            Some(member) => {
+                !member.has_machine() || member.descriptor.address == applicant.descriptor.address
+            }
+            // A node that left during a rolling backup may have data that no other copy has.
+            None => matches!(origin, Origin::Backup { .. }),
+        };
         (!is_permitted).then_some(JoinReply::Refused)
     }
 

@@ -285,5 +285,8 @@ async fn remove_node(global: &GlobalOptions, index: NodeIndex) -> Result<()> {
 }
 
 fn report_removal(index: NodeIndex) {
-    eprintln!("Node {index} has left the cluster. Its data directory can be deleted.");
+    eprintln!(
+        "Node {index} has left the cluster. Its data directory can be deleted, unless a rolling \
+         backup is in progress and has no copy of it yet."
+    );
 }

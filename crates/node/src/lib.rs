@@ -28,7 +28,7 @@ mod worker;
 
 pub use billing::{Billing, sum_payments};
 pub use component::Component;
-pub use hashfold_replication::count_object_records;
+pub use hashfold_replication::{count_object_records, remove_stop_check_marker};
 pub use hashfold_scheduler::PlacementPolicy;
 pub use jobs::{Jobs, StepScope, extract_ancestry};
 pub use maintenance::{HealthReport, HealthSurvey, Maintenance};

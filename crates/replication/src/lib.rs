@@ -12,6 +12,7 @@ mod placement;
 mod quorum;
 mod records;
 mod repair;
+mod retired_parts;
 mod slow_nodes;
 mod state;
 mod stripes;
@@ -28,6 +29,7 @@ pub use quorum::split_by_size;
 pub use records::{TableId, count_object_records};
 pub use repair::{Availability, RepairTracker};
 pub use slow_nodes::SpeedMonitor;
+pub use stripes::remove_stop_check_marker;
 pub use transfer::{ObjectLoader, TransferMeter};
 pub use types::{
     DamageLog, Effort, ExpectedBlob, FaultReporter, GrantedObject, Health, LocateError, Missing,
@@ -84,6 +86,7 @@ impl Replication {
         let state = Arc::new(State {
             options,
             local_index: transport.get_local_index(),
+            stop_check_marker: stripes::StopCheckMarker::open(disk.clone())?,
             step_table: RecordTable::open(disk.clone(), "step_records", &tasks)?,
             object_table: RecordTable::open(disk, OBJECT_TABLE_NAME, &tasks)?,
             transport,
@@ -99,6 +102,7 @@ impl Replication {
             collector: Default::default(),
             transfers: Default::default(),
             repair: Default::default(),
+            retired_parts: Default::default(),
             stripes: Default::default(),
             write_gate: Default::default(),
             feed: Default::default(),

@@ -6,7 +6,8 @@ use crate::placement::{PlacementHistory, Router};
 use crate::quorum::compute_transfer_allowance;
 use crate::records::{HedgePolicy, RecordTable};
 use crate::repair::RepairState;
-use crate::stripes::StripeState;
+use crate::retired_parts::RetiredParts;
+use crate::stripes::{StopCheckMarker, StripeState};
 use crate::transfer::TransferState;
 use crate::write_gate::WriteGate;
 use crate::{FaultReporter, ReplicationOptions};
@@ -45,6 +46,8 @@ pub struct State {
     pub collector: Collector,
     pub transfers: TransferState,
     pub repair: RepairState,
+    pub retired_parts: RetiredParts,
+    pub stop_check_marker: StopCheckMarker,
     pub stripes: StripeState,
     pub write_gate: WriteGate,
     pub feed: crate::export::RecordFeed,
@@ -149,7 +152,7 @@ impl State {
         view.find_member(self.local_index).is_some_and(|member| member.role != MemberRole::Learner)
     }
 
-    fn get_incarnation(&self, node: NodeIndex) -> u32 {
+    pub fn get_incarnation(&self, node: NodeIndex) -> u32 {
         self.view.borrow().find_member(node).map_or(0, |member| member.incarnation)
     }
 

@@ -5,7 +5,8 @@ use crate::state::State;
 use futures::future::BoxFuture;
 use hashfold_model::MemberRole;
 use parking_lot::Mutex;
-use std::{fmt, time::Duration};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::{fmt, sync::Arc, time::Duration};
 use tokio::time::timeout;
 
 /// After this long the node refuses, and the writer tries another.
@@ -24,6 +25,8 @@ pub struct WriteGate {
     status: Mutex<GateStatus>,
     /// Lets concurrent writes share one proposal.
     clearing_turn: tokio::sync::Mutex<()>,
+    /// Changes only while `status` is locked.
+    has_only_retired_parts: AtomicBool,
 }
 
 #[derive(Default)]
@@ -31,6 +34,7 @@ struct GateStatus {
     /// No mark has been proposed since the last clearing. An earlier process may have proposed one.
     is_cleared: bool,
     write_count: usize,
+    finished_write_count: u64,
 }
 
 /// Counts as a write in progress.
@@ -38,11 +42,33 @@ pub struct WriteGuard<'a>(&'a WriteGate);
 
 impl Drop for WriteGuard<'_> {
     fn drop(&mut self) {
-        self.0.status.lock().write_count -= 1;
+        let mut status = self.0.status.lock();
+        status.write_count -= 1;
+        status.finished_write_count += 1;
+        self.0.has_only_retired_parts.store(false, SeqCst);
     }
 }
 
 impl State {
+    /// Whether this node has no record to hand off, and no replica or shard that is not retired.
+    pub fn is_empty(&self) -> bool {
+        let tables = [&self.step_table, &self.object_table];
+        tables.iter().all(|table| table.populated_ranges.lock().is_empty())
+            && (self.store.get_usage().durable_count == 0
+                || self.write_gate.has_only_retired_parts.load(SeqCst))
+    }
+
+    /// Lets [`Self::is_empty`] disregard the store until the next write, if all its parts are retired.
+    pub async fn update_retirement_status(self: &Arc<Self>) {
+        let gate = &self.write_gate;
+        let finished_write_count = gate.status.lock().finished_write_count;
+        if !gate.has_only_retired_parts.load(SeqCst) && self.are_all_parts_retired().await {
+            let status = gate.status.lock();
+            let is_current = status.finished_write_count == finished_write_count;
+            gate.has_only_retired_parts.store(is_current, SeqCst);
+        }
+    }
+
     /// Returns `None` if this node must not count as a replica (I5).
     pub async fn begin_write(&self) -> Option<WriteGuard<'_>> {
         let gate = &self.write_gate;

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use hashfold_client::ClusterDirectory;
 use hashfold_control::{CopySummary, DirectoryCopy};
 use hashfold_model::NodeIndex;
-use hashfold_node::count_object_records;
+use hashfold_node::{count_object_records, remove_stop_check_marker};
 use hashfold_store::RealDisk;
 use hashfold_transport::Tasks;
 use std::collections::BTreeSet;
@@ -60,6 +60,7 @@ async fn mark_copies(
 ) -> Result<()> {
     for copy in copies {
         copy.mark_for_restore(rand::random(), absent_nodes.clone()).await?;
+        remove_stop_check_marker(&*copy.disk)?;
     }
     Ok(())
 }
@@ -156,7 +157,17 @@ pub async fn separate_relocated_cluster(path: &Path, directory: &ClusterDirector
              out of date; to continue without their data, run `hashfold cluster restore`",
             path.display()
         );
+        let settings = find_newest_copy(&copies).and_then(|copy| copy.backup_settings.as_ref());
+        ensure!(
+            !settings.is_some_and(|settings| settings.is_synchronous),
+            "the cluster in {} has new ports, and a new ID would stop its synchronous backup; run \
+             `hashfold cluster restore` and `cluster up`, and then start a backup under a new prefix",
+            path.display()
+        );
         eprintln!("The cluster has new ports, so it gets a new ID.");
+        if settings.is_some() {
+            eprintln!("That stops its backup. Start another under a new prefix.");
+        }
         mark_copies(&copies, &BTreeSet::new()).await?;
     } else if has_all_members && !outdated_nodes.is_empty() {
         ensure!(

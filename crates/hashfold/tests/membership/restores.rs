@@ -289,6 +289,31 @@ fn a_rolling_backup_is_restored_at_new_addresses_without_the_copies_of_its_seeds
 }
 
 #[test]
+fn a_rolling_backup_has_the_uploads_of_nodes_that_are_removed_before_their_copy() {
+    let cluster = Cluster::start(7);
+    let hashes = put_blobs(&cluster, 0, 0..300);
+    create_backup(&cluster, &[&[0], &[1], &[2]]);
+    for index in 4..7 {
+        let path = cluster.get_node(index).data_directory;
+        cluster.expect_success(&["cluster", "remove", &index.to_string()]);
+        copy_directory(path.as_ref(), &cluster.workspace.get_path(format!("backup-{index}")));
+    }
+    create_backup(&cluster, &[&[3]]);
+    cluster.kill_all_nodes();
+    let ports = list_new_seeds(&cluster, 7);
+    let machines = Vec::from_iter((0..7).map(|index| {
+        mark_copy(&cluster, format!("backup-{index}"), &[]);
+        start_backup(&cluster, index, &[0, 1, index].map(|seed| (seed, ports[&seed])).into())
+    }));
+    machines.iter().for_each(OtherMachine::wait_until_ready);
+    let (endpoint, token) = (machines[0].get_endpoint(), cluster.get_client_options().token);
+    for hash in hashes {
+        let route = format!("GET /v1/objects/{hash}");
+        wait_until(&route, || send_request(&endpoint, Some(&token), &route, b"").status == 200);
+    }
+}
+
+#[test]
 fn directories_from_before_a_move_restore_the_majority_at_any_address() {
     for port_offset in [0, PORT_OFFSET / 2, PORT_OFFSET] {
         let cluster = Cluster::start(3);

@@ -36,7 +36,7 @@ impl Node {
         match request {
             GetHealth::Only => {}
             GetHealth::ExpediteRepairs => {
-                self.replication.record_stop_check();
+                self.replication.record_stop_check().await;
                 self.replication.expedite_repairs()
             }
             GetHealth::AcknowledgeMissingObjects => {

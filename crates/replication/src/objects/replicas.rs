@@ -267,6 +267,7 @@ impl State {
                 rejected_offsets.push(offset);
                 continue;
             }
+            self.retired_parts.replicas.lock().remove(&hash);
             has_misplaced_copy |= !*is_holder.get(position);
             match offer {
                 VerifiedOffer::Object(object, _) => objects.push((object, position)),

@@ -52,7 +52,7 @@ pub async fn handle_find_copies(
     FindCopies { hashes }: FindCopies,
 ) -> Option<Vec<Availability>> {
     let find = move |state: &Arc<State>| {
-        let find_copy = |hash| match state.store.is_durable(hash) {
+        let find_copy = |hash| match state.has_active_replica(hash) {
             true => Availability::Stored,
             false if state.has_virtual_copy(hash) => Availability::Unreachable,
             false => Availability::Lost,
@@ -247,6 +247,10 @@ fn count_required_failures(view: &ClusterView, hash: Hash, record: &ObjectRecord
 /// Checks the local records that the changes of `plan` may concern. Returns false after a storage error,
 /// or if a replica that no range covers could not be repaired.
 pub async fn find_missing_objects(state: &Arc<State>, plan: &RepairPlan) -> bool {
+    // The records that a drained node keeps for a backup may be outdated.
+    if state.object_table.populated_ranges.lock().is_empty() {
+        return true;
+    }
     let view = state.get_view();
     let is_doubtful = |(hash, record): &(Hash, ObjectRecord)| {
         plan.contains(state.local_index)

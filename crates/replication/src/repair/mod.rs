@@ -59,6 +59,8 @@ const MIN_DELAYED_HANDOFF_NODE_COUNT: u32 = 64;
 const OBJECT_HANDOFF_INTERVAL: Duration = Duration::from_secs(2);
 const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
+/// The longest delay of a retry while an operator waits for its success.
+const EXPEDITED_RETRY_DELAY: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
 pub struct RepairState {
@@ -71,6 +73,7 @@ pub struct RepairState {
     pub announcement_request: Notify,
     object_handoff: Handoff,
     repair_request: Notify,
+    operator_request: Notify,
     changes: Mutex<Changes>,
     /// The last view whose changes are in `changes`.
     watched_view_version: AtomicU64,
@@ -88,6 +91,9 @@ pub struct RepairState {
     is_busy: AtomicBool,
     busy_until: Mutex<Option<Instant>>,
     pub copied_bytes: TransferMeter,
+    /// The local records that this node has read for its neighbours' comparisons.
+    #[cfg(test)]
+    pub compared_record_count: AtomicU64,
     /// The counts that passes maintain.
     health: Mutex<Health>,
 }
@@ -108,6 +114,15 @@ impl RepairState {
     pub fn request_record_handoff(&self) {
         self.record_handoff.request.notify_one();
         self.announcement_request.notify_one();
+    }
+
+    /// Ends after `delay`, or earlier if an operator waits for the repairs.
+    async fn wait_for_retry(&self, delay: Duration) {
+        let wait_for_operator = async {
+            sleep(EXPEDITED_RETRY_DELAY).await;
+            self.operator_request.notified().await
+        };
+        _ = timeout(delay, wait_for_operator).await;
     }
 
     pub fn request_object_handoff(&self) {
@@ -205,11 +220,6 @@ impl State {
         self.repair.announcement_request.notify_one();
     }
 
-    pub fn is_empty(&self) -> bool {
-        TABLES.into_iter().all(|table| self.get_table(table).populated_ranges.lock().is_empty())
-            && self.store.get_usage().durable_count == 0
-    }
-
     fn has_damaged_table(&self) -> bool {
         TABLES.into_iter().any(|table| self.get_table(table).table.has_lost_data())
     }
@@ -261,14 +271,16 @@ impl State {
         let (health, stripes) = (*repair.health.lock(), self.stripes.queue.lock());
         let has_requests =
             has_requests || is_check_due || stripes.count_blobs(StripeStatus::Unchecked) > 0;
+        let retired_shard_count = self.retired_parts.shards.lock().len() as u64;
+        let retired_count = self.retired_parts.count_parts();
         Health {
             under_replicated_object_count: health.under_replicated_object_count
                 + stripes.count_blobs(StripeStatus::Degraded),
             misplaced_object_count: health.misplaced_object_count
                 + stripes.count_blobs(StripeStatus::Misplaced),
             unconverted_object_count: stripes.count_blobs(StripeStatus::Unconverted),
-            shard_count: usage.shard_count,
-            durable_object_count: usage.durable_count,
+            shard_count: usage.shard_count.saturating_sub(retired_shard_count),
+            durable_object_count: usage.durable_count.saturating_sub(retired_count),
             durable_bytes: usage.durable_bytes,
             pending_repair_count: change_count.max((is_outdated || has_requests).into()),
             missing_object_count,
@@ -279,7 +291,7 @@ impl State {
         }
     }
 
-    pub async fn wait_until_drained(&self) {
+    pub async fn wait_until_drained(self: &Arc<Self>) {
         let mut view = self.view.clone();
         loop {
             let role =
@@ -288,11 +300,13 @@ impl State {
                 if view.changed().await.is_err() {
                     std::future::pending::<()>().await;
                 }
-            } else if self.is_empty() {
-                return;
-            } else {
-                sleep(RECORD_HANDOFF_INTERVAL).await;
+                continue;
             }
+            self.update_retirement_status().await;
+            if self.is_empty() {
+                return;
+            }
+            sleep(RECORD_HANDOFF_INTERVAL).await;
         }
     }
 }
@@ -305,8 +319,15 @@ impl crate::Replication {
         nodes
     }
 
-    /// Starts the comparisons with restarted nodes now, because an operator waits for them.
+    /// The backoff of failed background work that `ok-to-stop` waits for.
+    pub async fn wait_for_retry(&self, delay: Duration) {
+        self.state.repair.wait_for_retry(delay).await;
+    }
+
+    /// Starts the comparisons with restarted nodes, and the retries of failed work, because an operator
+    /// waits for them.
     pub fn expedite_repairs(&self) {
+        self.state.repair.operator_request.notify_waiters();
         if self.state.repair.changes.lock().expedite_returns(Instant::now()) {
             self.state.repair.repair_request.notify_one();
         }
@@ -382,7 +403,11 @@ async fn run_handoffs<F: Future<Output = bool>>(
             if is_complete {
                 break;
             }
-            _ = timeout(retry_delay, request.notified()).await;
+            tokio::select! {
+                biased;
+                () = request.notified() => {}
+                () = state.repair.wait_for_retry(retry_delay) => {}
+            }
             retry_delay = MAX_RETRY_DELAY.min(2 * retry_delay);
         }
     }
@@ -444,9 +469,12 @@ async fn run_repairs(state: Arc<State>) {
             state.repair.request_object_handoff();
         } else {
             // A new change must not inherit minutes of backoff from an older one.
-            retry_delay = match timeout(retry_delay, request.notified()).await {
-                Ok(()) => MIN_RETRY_DELAY,
-                Err(_) => (10 * MAX_RETRY_DELAY).min(2 * retry_delay),
+            retry_delay = tokio::select! {
+                biased;
+                () = request.notified() => MIN_RETRY_DELAY,
+                () = state.repair.wait_for_retry(retry_delay) => {
+                    (10 * MAX_RETRY_DELAY).min(2 * retry_delay)
+                }
             };
             sleep(MIN_RETRY_DELAY).await;
         }

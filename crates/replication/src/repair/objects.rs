@@ -20,7 +20,8 @@ use hashfold_model::{
     REPLICA_COUNT, Set,
 };
 use hashfold_store::Replica;
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::collections::{BTreeMap, BTreeSet};
+use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep};
 
 const PAGE_OBJECT_COUNT: usize = 4096;
@@ -37,7 +38,7 @@ const REPAIR_RETRY_DELAYS: [Duration; 3] =
     [Duration::from_millis(100), Duration::from_millis(500), Duration::from_secs(2)];
 const MAX_DEFERRED_COUNT: usize = 1 << 16;
 
-/// Lists the local durable copies in pages.
+/// Lists the local durable copies that are not retired, in pages.
 pub struct ReplicaScanner {
     pub next_hash: Option<Hash>,
     pub has_failed: bool,
@@ -54,9 +55,11 @@ impl ReplicaScanner {
             .run_blocking(move |state| state.store.list_replicas(start, PAGE_OBJECT_COUNT))
             .await;
         self.has_failed = page.is_err();
-        let page = log_storage_error(page)?;
+        let mut page = log_storage_error(page)?;
         let last_replica = page.last().filter(|_| page.len() == PAGE_OBJECT_COUNT);
         self.next_hash = last_replica.and_then(|replica| replica.handle.hash.get_successor());
+        let retired_hashes = state.retired_parts.replicas.lock();
+        page.retain(|replica| !retired_hashes.contains(&replica.handle.hash));
         Some(page)
     }
 }
@@ -298,7 +301,7 @@ impl<'a> Pass<'a> {
         self.place_on_substitutes(&objects, &mut confirmations).await;
 
         let (mut new_records, mut dropped_hashes) = (Vec::new(), Vec::new());
-        let mut failed_hashes = Set::default();
+        let (mut failed_hashes, mut new_holders) = (Set::default(), BTreeSet::new());
         for (((handle, position, holders), mut confirmed), record) in
             objects.into_iter().zip(confirmations).zip(records)
         {
@@ -318,6 +321,7 @@ impl<'a> Pass<'a> {
                 assert_eq!(others.len(), confirmed.len(), "I8: {confirmed:?} justify a drop");
                 state.repair.unrecorded_copies.lock().remove(&handle.hash);
                 dropped_hashes.push(handle.hash);
+                new_holders.extend(confirmed.iter().copied());
             } else if !holders.contains(&state.local_index) {
                 state.repair.request_object_handoff();
             }
@@ -335,7 +339,7 @@ impl<'a> Pass<'a> {
         if !dropped_hashes.is_empty() {
             let dropped_count = dropped_hashes.len() as u64;
             let removed =
-                state.run_blocking(move |state| state.store.remove_copies(&dropped_hashes)).await;
+                state.release_replicas(dropped_hashes, &Vec::from_iter(new_holders)).await;
             self.failure_count += log_storage_error(removed).map_or(dropped_count, |()| 0);
         }
         let failed = replicas.into_iter().filter(|copy| failed_hashes.contains(&copy.handle.hash));

@@ -160,7 +160,7 @@ pub async fn hand_off_records(state: Arc<State>, router: Router) -> bool {
     misplaced_count == 0
 }
 
-/// Returns whether every record of `page` was dropped.
+/// Returns whether every record of `page` was dropped, or stays only for a rolling backup.
 async fn hand_off_page(
     state: &Arc<State>,
     router: &Router,
@@ -180,6 +180,10 @@ async fn hand_off_page(
     {
         state.repair.substituted_handoff_count.fetch_add(1, SeqCst);
     }
+    let is_retired = match &replicas {
+        Some(nodes) => state.must_retire_data(nodes).await,
+        None => false,
+    };
     let are_current = |replicas: NodeList| {
         router.are_replicas_current(&state.get_view(), page[0].0.get_prefix(), &replicas)
     };
@@ -201,7 +205,7 @@ async fn hand_off_page(
             let can_drop =
                 dropping_keys.contains(key) && stored.is_none_or(|stored| stored == sent);
             is_complete &= can_drop;
-            if can_drop { Update::Delete } else { Update::Keep }
+            if can_drop && !is_retired { Update::Delete } else { Update::Keep }
         });
         *dropping_keys = Set::default();
         log_storage_error(result).is_some() && is_complete
@@ -357,11 +361,17 @@ pub async fn handle_compare(
     let compare = move |state: &Arc<State>| {
         let compared_keys = first_key..=last_key;
         state.get_table(table).dropping_keys.lock().retain(|key| !compared_keys.contains(key));
+        // The table may have records that this node has handed off, and keeps only for a backup.
+        if state.is_draining() {
+            return None;
+        }
         let mut fingerprints = Vec::with_capacity(record_count.min(PAGE_RECORD_COUNT));
         let add_record = |key, value: &[u8]| fingerprints.push(compute_fingerprint(&key, value));
         // Beyond the limit, the sender only repeats some records that are already here.
         let table = &state.get_table(table).table;
         log_storage_error(table.visit_range(compared_keys, 2 * PAGE_RECORD_COUNT, add_record))?;
+        #[cfg(test)]
+        state.repair.compared_record_count.fetch_add(fingerprints.len() as u64, SeqCst);
         let is_equal = compute_digest(&fingerprints) == digest;
         Some(if is_equal { Comparison::Equal } else { Comparison::Different(fingerprints) })
     };

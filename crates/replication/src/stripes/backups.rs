@@ -1,127 +1,111 @@
-//! Keeps surplus parts that a rolling backup may need.
+//! Decides whether a rolling backup may need a node's surplus parts.
 //!
 //! An operator copies the data directories one at a time, each after `ok-to-stop` and during a restart.
 //! A node that is not copied yet must not drop a part in favour of nodes that were copied without
-//! theirs. It cannot tell a copy from another restart, so it assumes that each node which has restarted
-//! since the first `ok-to-stop` was copied. Its own restart may have been without a copy too, so it learns
-//! that time from its peers. Only a restart of the whole cluster forgets it.
+//! theirs. No node can tell a copy from another restart, so each records `ok-to-stop` on its disk, and
+//! counts as copied for a week after every later start. A disk's predecessor may have been copied too.
 
 use crate::Replication;
 use crate::messages::declare_rpcs;
-use crate::state::State;
+use crate::state::{State, log_storage_error};
 use futures::future::join_all;
-use hashfold_model::{MemberRole, NodeIndex};
+use hashfold_model::NodeIndex;
+use hashfold_store::Disk;
 use hashfold_transport::{Lane, Rpc};
 use serde::{Deserialize, Serialize};
-use std::sync::{Arc, OnceLock};
-use std::time::Duration;
-use tokio::time::{Instant, sleep};
+use std::{sync::Arc, time::Duration};
+use tokio::{sync::OnceCell, time::Instant};
 
 /// The longest time from the first copy of a backup to its last.
 const MAX_BACKUP_DURATION: Duration = Duration::from_secs(7 * 24 * 3600);
 /// Surplus parts are dropped once the free space is less than the stored bytes over this.
 const HEADROOM_DIVISOR: u64 = 4;
-/// A node that starts asks this many of the next members.
-const ASKED_PEER_COUNT: usize = 8;
-const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// An empty file.
+const MARKER_NAME: &str = "stop-check";
 
 declare_rpcs! {
-    245: GetTimeSinceRestart => Duration,
-    246: GetBackupDuration => Option<Duration>,
+    245: GetCopyStatus => CopyStatus,
 }
 
-/// The reply is the greatest duration if the node has started with an empty disk.
 #[derive(Serialize, Deserialize)]
-struct GetTimeSinceRestart;
+struct GetCopyStatus;
 
-/// Asks for the time since the first `ok-to-stop`.
 #[derive(Serialize, Deserialize)]
-struct GetBackupDuration;
+enum CopyStatus {
+    /// The process has run for longer than a backup takes.
+    NotCopied,
+    StartedWithoutMarker,
+    StartedWithMarker,
+}
 
-pub struct RestartTimes {
+pub struct StopCheckMarker {
+    disk: Arc<dyn Disk>,
     started_at: Instant,
-    first_stop_check_at: OnceLock<Instant>,
-    /// When a peer first answered, and the longest time since a check that any reported.
-    peer_report: OnceLock<(Instant, Option<Duration>)>,
+    existed_at_start: bool,
+    synced: OnceCell<()>,
 }
 
-impl Default for RestartTimes {
-    fn default() -> Self {
-        let (first_stop_check_at, peer_report) = Default::default();
-        Self { started_at: Instant::now(), first_stop_check_at, peer_report }
+impl StopCheckMarker {
+    pub fn open(disk: Arc<dyn Disk>) -> hashfold_store::Result<Self> {
+        let existed_at_start = !disk.list_files(MARKER_NAME)?.is_empty();
+        Ok(Self { disk, started_at: Instant::now(), existed_at_start, synced: OnceCell::new() })
     }
 }
 
-impl RestartTimes {
-    fn find_backup_duration(&self) -> Option<Duration> {
-        let reported = self.peer_report.get().and_then(|(at, age)| Some(at.elapsed() + (*age)?));
-        let duration = self.first_stop_check_at.get().map(Instant::elapsed).max(reported)?;
-        Some(duration.min(MAX_BACKUP_DURATION))
-    }
+/// For the `disk` of a stopped node that joins a restored cluster, of which no backup has begun. Blocks.
+pub fn remove_stop_check_marker(disk: &dyn Disk) -> hashfold_store::Result<()> {
+    disk.remove_file(MARKER_NAME)?;
+    disk.sync_directory()
 }
 
-pub fn start_tasks(state: &Arc<State>) {
-    state.serve(|state, _, GetTimeSinceRestart| async move {
-        Some(match state.object_table.table.is_new() {
-            true => Duration::MAX,
-            false => state.stripes.restart_times.started_at.elapsed(),
+pub fn register_handlers(state: &Arc<State>) {
+    state.serve(|state, _, GetCopyStatus| async move {
+        let StopCheckMarker { started_at, existed_at_start, .. } = state.stop_check_marker;
+        Some(match existed_at_start {
+            _ if started_at.elapsed() >= MAX_BACKUP_DURATION => CopyStatus::NotCopied,
+            false => CopyStatus::StartedWithoutMarker,
+            true => CopyStatus::StartedWithMarker,
         })
     });
-    state.serve(|state, _, GetBackupDuration| async move {
-        Some(state.stripes.restart_times.find_backup_duration())
-    });
-    // An empty disk has nothing from before a copy.
-    match state.object_table.table.is_new() {
-        true => _ = state.stripes.restart_times.peer_report.set((Instant::now(), None)),
-        false => state.tasks.spawn(learn_backup_duration(state.clone())),
-    }
-}
-
-async fn learn_backup_duration(state: Arc<State>) {
-    loop {
-        let view = state.get_view();
-        let up_members = view.members().iter().filter(|member| member.is_up);
-        let mut peers = Vec::from_iter(up_members.map(|member| member.index));
-        peers.retain(|node| *node != state.local_index);
-        peers.sort_by_key(|node| node.wrapping_sub(state.local_index));
-        peers.truncate(ASKED_PEER_COUNT);
-        let calls = peers.iter().map(|node| state.call(*node, GetBackupDuration, 0));
-        let duration = join_all(calls).await.into_iter().flatten().max();
-        if duration.is_some() || view.members().len() == 1 {
-            let report = (Instant::now(), duration.flatten());
-            state.stripes.restart_times.peer_report.get_or_init(|| report);
-            return;
-        }
-        sleep(RETRY_INTERVAL).await;
-    }
 }
 
 impl Replication {
     /// An operator has asked whether a node can be stopped.
-    pub fn record_stop_check(&self) {
-        self.state.stripes.restart_times.first_stop_check_at.get_or_init(Instant::now);
+    pub async fn record_stop_check(&self) {
+        let write_marker = |state: &Arc<State>| {
+            let StopCheckMarker { disk, existed_at_start, .. } = &state.stop_check_marker;
+            if !existed_at_start {
+                disk.create_file(MARKER_NAME)?;
+            }
+            disk.sync_directory()
+        };
+        let synced = &self.state.stop_check_marker.synced;
+        log_storage_error(synced.get_or_try_init(|| self.state.run_blocking(write_marker)).await);
     }
 }
 
 impl State {
     /// Whether fewer than `required_count` of `holders` are known not to have been copied before this node.
-    pub(super) async fn may_backup_need_parts(
+    pub async fn may_backup_need_parts(
         &self,
         holders: &[NodeIndex],
         required_count: usize,
     ) -> bool {
-        let times = &self.stripes.restart_times;
-        while times.peer_report.get().is_none() {
-            sleep(RETRY_INTERVAL).await;
-        }
-        let Some(backup_duration) = times.find_backup_duration() else { return false };
-        let role = self.get_view().find_member(self.local_index).map(|member| member.role);
         let headroom_bytes = self.store.get_usage().durable_bytes / HEADROOM_DIVISOR;
-        if role != Some(MemberRole::Voter) || !self.store.has_space_for(headroom_bytes) {
+        if !self.is_voter() || !self.store.has_space_for(headroom_bytes) {
             return false;
         }
-        let calls = holders.iter().map(|node| self.call(*node, GetTimeSinceRestart, 0));
-        let durations = join_all(calls).await.into_iter().flatten();
-        durations.filter(|duration| *duration > backup_duration).count() < required_count
+        let marker = &self.stop_check_marker;
+        let has_marker = marker.existed_at_start || marker.synced.initialized();
+        let is_uncopied = async |node: NodeIndex| match self.call(node, GetCopyStatus, 0).await {
+            Some(CopyStatus::NotCopied) => true,
+            Some(CopyStatus::StartedWithoutMarker) => {
+                !has_marker || self.get_incarnation(node) == 0
+            }
+            Some(CopyStatus::StartedWithMarker) => false,
+            None => !has_marker,
+        };
+        let replies = join_all(Vec::from_iter(holders.iter().copied().map(is_uncopied))).await;
+        replies.into_iter().filter(|is_uncopied| *is_uncopied).count() < required_count
     }
 }

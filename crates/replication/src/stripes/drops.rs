@@ -10,7 +10,7 @@ use super::messages::ConfirmShard;
 use super::{StripeLocation, StripeSurvey};
 use crate::objects::ObjectRecord;
 use crate::state::{State, log_storage_error};
-use hashfold_model::{Hash, Member, NodeList, ShardId};
+use hashfold_model::{Hash, Member, NodeIndex, NodeList, ShardId};
 use hashfold_store::Shard;
 use std::sync::Arc;
 
@@ -27,11 +27,8 @@ impl<'a> ShardMarks<'a> {
         Self { state, ids }
     }
 
-    async fn remove_shards(self) -> bool {
-        let ids = self.ids.clone();
-        let remove =
-            move |state: &Arc<State>| ids.iter().try_for_each(|id| state.store.remove_shard(id));
-        log_storage_error(self.state.run_blocking(remove).await).is_some()
+    async fn remove_shards(self, new_holders: &[NodeIndex]) -> bool {
+        log_storage_error(self.state.release_shards(self.ids.clone(), new_holders).await).is_some()
     }
 }
 
@@ -62,7 +59,7 @@ impl State {
     ) -> Result<(), StripeStatus> {
         let hash = location.stripe.handle.hash;
         let (mut shards, has_replica) =
-            (self.store.find_shards(&hash), self.store.is_durable(&hash));
+            (self.find_active_shards(&hash), self.has_active_replica(&hash));
         shards.retain(|shard| {
             shard.stripe.code != location.stripe.code
                 || location.holders.get(usize::from(shard.index)) != Some(&self.local_index)
@@ -71,7 +68,7 @@ impl State {
             return Ok(());
         }
         let data_count = location.stripe.code.data_count.into();
-        if self.may_backup_need_parts(&location.holders, data_count).await {
+        if !self.is_draining() && self.may_backup_need_parts(&location.holders, data_count).await {
             return Err(Deferred);
         }
         let (marks, _replica_mark) =
@@ -87,10 +84,10 @@ impl State {
         if self.write_all_record_copies(hash, record).await.is_err() {
             return Err(Misplaced);
         }
-        let remove_replica = move |state: &Arc<Self>| state.store.remove_copies(&[hash]);
-        let is_dropped = marks.remove_shards().await
+        let holders = &location.holders;
+        let is_dropped = marks.remove_shards(holders).await
             && (!has_replica
-                || log_storage_error(self.run_blocking(remove_replica).await).is_some());
+                || log_storage_error(self.release_replicas(vec![hash], holders).await).is_some());
         is_dropped.then_some(()).ok_or(Misplaced)
     }
 
@@ -102,11 +99,11 @@ impl State {
         record: &ObjectRecord,
         holders: NodeList,
     ) -> Result<(), StripeStatus> {
-        let shards = self.store.find_shards(&hash);
+        let shards = self.find_active_shards(&hash);
         if shards.is_empty() {
             return Ok(());
         }
-        if self.may_backup_need_parts(&holders, 1).await {
+        if !self.is_draining() && self.may_backup_need_parts(&holders, 1).await {
             return Err(Deferred);
         }
         let marks = ShardMarks::new(self, &shards);
@@ -115,8 +112,8 @@ impl State {
         }
         let position = record.get_replica_position();
         let holders = self.confirm_replicas(&[(record.get_handle(hash), position, holders)]).await;
-        let is_dropped =
-            self.are_replicas_sufficient(position, &holders[0]) && marks.remove_shards().await;
+        let is_dropped = self.are_replicas_sufficient(position, &holders[0])
+            && marks.remove_shards(&holders[0]).await;
         is_dropped.then_some(()).ok_or(Misplaced)
     }
 
@@ -127,19 +124,22 @@ impl State {
         hash: Hash,
         record: Option<&ObjectRecord>,
     ) -> bool {
-        let shards = self.store.find_shards(&hash);
+        let shards = self.find_active_shards(&hash);
         let marks = ShardMarks::new(self, &shards);
+        let mut new_holders = NodeList::new();
         for shard in &shards {
-            if self.copy_shard(*shard).await.is_none() {
-                return false;
-            }
+            let Some(node) = self.copy_shard(*shard).await else { return false };
+            new_holders.push(node);
         }
         shards.is_empty()
-            || self.is_record_current(hash, record).await && marks.remove_shards().await
+            || self.is_record_current(hash, record).await && marks.remove_shards(&new_holders).await
     }
 
-    /// Has the nearest node that accepts it verify a copy of the local `shard`.
-    async fn copy_shard(self: &Arc<Self>, shard @ Shard { stripe, index }: Shard) -> Option<()> {
+    /// Has the nearest node that accepts it verify a copy of the local `shard`, and returns that node.
+    async fn copy_shard(
+        self: &Arc<Self>,
+        shard @ Shard { stripe, index }: Shard,
+    ) -> Option<NodeIndex> {
         let survey = StripeSurvey::new(StripeLocation { stripe, holders: NodeList::new() });
         let survey = self.survey_stripe(survey).await;
         let (view, occupied_nodes) = (self.get_view(), survey.list_shard_holders());
@@ -153,7 +153,7 @@ impl State {
         for node in nodes {
             let request = ConfirmShard { id: shard.get_id(), reads_shard: true };
             if !self.write_shards(&survey, vec![(index, node)]).await?.is_empty() {
-                return self.call(node, request, stripe.get_shard_bytes()).await;
+                return self.call(node, request, stripe.get_shard_bytes()).await.map(|()| node);
             }
         }
         None

@@ -19,6 +19,7 @@ mod survey;
 mod triggers;
 mod upload;
 
+pub use backups::{StopCheckMarker, remove_stop_check_marker};
 pub use queue::StripeStatus;
 pub use reader::StripeReader;
 pub use survey::StripeSurvey;
@@ -55,7 +56,6 @@ pub struct StripeState {
     pub restarted_nodes: Mutex<BTreeMap<NodeIndex, bool>>,
     /// The last view in which the misplaced local shards were queued.
     pub scanned_view_version: AtomicU64,
-    restart_times: backups::RestartTimes,
     sending_permits: Arc<Semaphore>,
     reading_permits: Semaphore,
 }
@@ -68,7 +68,6 @@ impl Default for StripeState {
             new_hashes: Mutex::default(),
             restarted_nodes: Mutex::default(),
             scanned_view_version: AtomicU64::new(0),
-            restart_times: Default::default(),
             sending_permits: Arc::new(Semaphore::new(MAX_SENT_ROW_COUNT)),
             reading_permits: Semaphore::new(MAX_READ_ROW_COUNT),
         }
@@ -88,7 +87,7 @@ pub fn select_prompt_home(
 
 pub fn start_tasks(state: &Arc<State>) {
     server::register_handlers(state);
-    backups::start_tasks(state);
+    backups::register_handlers(state);
     state.tasks.spawn(triggers::watch_placement(state.clone()));
     state.tasks.spawn(triggers::check_new_shards(state.clone()));
     state.tasks.spawn(reconciliation::run_reconciliations(state.clone()));

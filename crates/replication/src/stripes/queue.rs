@@ -143,6 +143,8 @@ impl StripeQueue {
             self.schedule_retry(hash, status, absent_nodes);
             self.update_entry(hash, |entry| entry.doubtful_nodes = None);
         } else if is_requested {
+            // This check has succeeded, and the next one blocks `ok-to-stop`.
+            self.update_entry(hash, |entry| entry.retry_delay = MIN_RETRY_DELAY);
             self.schedule_retry(hash, StripeStatus::Unchecked, absent_nodes);
         } else if let Some(entry) = self.entries.remove(&hash) {
             self.schedules[entry.status as usize].remove(&(entry.due_time, hash));
@@ -166,5 +168,26 @@ impl StripeQueue {
     pub fn list_absent_nodes(&self) -> BTreeSet<NodeIndex> {
         let degraded = self.schedules[StripeStatus::Degraded as usize].iter();
         degraded.flat_map(|(_, hash)| &self.entries[hash].absent_nodes).copied().collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_request_during_a_successful_check_inherits_no_backoff() {
+        let (mut queue, hash) = (StripeQueue::default(), Hash::default());
+        queue.insert_blob(hash, StripeStatus::Unchecked);
+        for _ in 0..6 {
+            assert_eq!(queue.begin_checks(1).len(), 1);
+            queue.finish_check(hash, Some(StripeStatus::Misplaced), NodeList::new());
+            tokio::time::sleep(MAX_RETRY_DELAY).await;
+        }
+        assert_eq!(queue.begin_checks(1).len(), 1);
+        queue.insert_blob(hash, StripeStatus::Unchecked);
+        queue.finish_check(hash, None, NodeList::new());
+        tokio::time::sleep(MIN_RETRY_DELAY).await;
+        assert_eq!(queue.begin_checks(1).len(), 1);
     }
 }

@@ -169,12 +169,12 @@ impl Reconciler {
         for (hash, (record, status)) in hashes.into_iter().zip(results) {
             match record {
                 Some(record) if record.kind == Kind::Blob && !state.is_revoked(hash, &record) => {
-                    surveys.push(StripeSurvey::for_record(
-                        &self.view,
-                        hash,
-                        &record,
-                        self.policy.code,
-                    ));
+                    let mut survey =
+                        StripeSurvey::for_record(&self.view, hash, &record, self.policy.code);
+                    for shard in state.find_active_shards(&hash) {
+                        survey.include_siblings(&self.view, &shard);
+                    }
+                    surveys.push(survey);
                     records.push(record);
                 }
                 record => ungranted.push((hash, record, status.is_ok())),
@@ -243,6 +243,10 @@ impl Reconciler {
 
     /// Returns whether this node is the blob's builder. Otherwise it asks the builder to act.
     fn claim_building(&self, survey: &StripeSurvey) -> bool {
+        // The usual builder would miss the parts that make the blob readable here.
+        if survey.is_readable() && !survey.is_readable_for_all_nodes() {
+            return true;
+        }
         let builder = survey.select_builder(&self.view);
         self.state.request_reconciliation(survey.get_hash(), builder.into_iter().collect(), false);
         builder == Some(self.state.local_index)
@@ -339,7 +343,7 @@ impl Reconciler {
         let (state, hash, holders) =
             (&self.state, survey.get_hash(), survey.list_replica_holders());
         let is_striped = record.get_layout() == Layout::Stripes;
-        if !is_striped && state.store.find_shards(&hash).is_empty() {
+        if !is_striped && state.find_active_shards(&hash).is_empty() {
             return None;
         }
         if !survey.is_readable() {

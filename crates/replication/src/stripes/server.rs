@@ -47,6 +47,7 @@ async fn handle_finish_shard(
     let size_bytes = chunk_hashes.len() as u64;
     let hashes = state.run_work(size_bytes, move |_| ChunkHashes::new(stripe.handle, chunk_hashes));
     log_storage_error(writer.finish(stripe, log_storage_error(hashes.await)?).await)?;
+    state.reactivate_shards(stripe.handle.hash);
     state.stripes.new_hashes.lock().push(stripe.handle.hash);
     Some(())
 }
@@ -62,6 +63,7 @@ async fn handle_confirm_shard(
     if state.stripes.marked_shards.lock().contains(&id) {
         return None;
     }
+    state.reactivate_shards(id.hash);
     let is_present = if reads_shard {
         log_storage_error(state.run_blocking(move |state| state.store.verify_shard(&id)).await)?
     } else {
@@ -76,9 +78,9 @@ async fn handle_find_parts(
     FindParts { stripes }: FindParts,
 ) -> Option<Vec<Parts>> {
     let find_parts = |state: &State, stripe: &Stripe| {
-        let shards = state.store.find_shards(&stripe.handle.hash);
+        let shards = state.find_active_shards(&stripe.handle.hash);
         Parts {
-            has_replica: state.store.is_durable(&stripe.handle.hash),
+            has_replica: state.has_active_replica(&stripe.handle.hash),
             has_virtual_copy: state.has_virtual_copy(&stripe.handle.hash),
             shards: shards.iter().map(|shard| (shard.stripe.code, shard.index)).collect(),
             has_space_for_shard: state.can_store_blob(stripe.get_shard_bytes()),

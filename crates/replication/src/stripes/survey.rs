@@ -6,6 +6,7 @@ use crate::objects::ObjectRecord;
 use crate::state::State;
 use futures::future::join_all;
 use hashfold_model::{ClusterView, Hash, Member, NodeIndex, NodeList, Set, Stripe, StripeCode};
+use hashfold_store::Shard;
 use std::{collections::BTreeMap, time::Duration};
 use tokio::time::timeout;
 
@@ -59,6 +60,25 @@ impl StripeSurvey {
         let mut hints = view.select_holders(position);
         hints.extend_from_slice(&record.placement.holders);
         Self { hints, ..Self::new(location) }
+    }
+
+    /// Also asks the nodes that would have the other shards of the local `shard`'s stripe. The restore of a
+    /// rolling backup may have them instead of the recorded ones, at the position of an earlier upload.
+    pub fn include_siblings(&mut self, view: &ClusterView, shard: &Shard) {
+        let Stripe { position, code, .. } = shard.stripe;
+        if position != self.location.stripe.position {
+            let is_holder = Member::can_hold_replicas;
+            self.hints.extend(view.select_nodes(position, code.get_shard_count(), is_holder));
+        }
+    }
+
+    /// Whether the recorded holders and the targets, which every survey asks, can supply the blob.
+    pub fn is_readable_for_all_nodes(&self) -> bool {
+        let mut survey = self.clone();
+        survey
+            .parts
+            .retain(|node, _| self.location.holders.contains(node) || self.targets.contains(node));
+        survey.is_readable()
     }
 
     pub fn get_hash(&self) -> Hash {

@@ -93,7 +93,8 @@ impl State {
         let mut pacer = Pacer::new();
         for page in self.iterate_shard_pages(Hash::default()) {
             pacer.reserve_bytes(self, page.len() as u64 * LISTING_COST_BYTES).await;
-            page.iter().for_each(|shard| visit(&shard.stripe));
+            let active_shards = page.iter().filter(|shard| !self.is_shard_retired(shard));
+            active_shards.for_each(|shard| visit(&shard.stripe));
         }
     }
 

@@ -1,9 +1,11 @@
 use super::cluster::*;
+use crate::messages::CompareRecords;
 use crate::objects::{ObjectRecord, Offer};
 use crate::records::{Record, TableId};
 use crate::{Grant, Health, LocateError, ReplicationOptions};
 use hashfold_model::{Hash, MemberRole, NodeIndex, Object};
 use hashfold_store::Disk;
+use hashfold_transport::Rpc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -82,6 +84,23 @@ async fn a_restart_copies_nothing_and_an_idle_cluster_is_silent() {
     let packet_count = cluster.network.get_packet_count();
     sleep(Duration::from_secs(3600)).await;
     assert_eq!(cluster.network.get_packet_count(), packet_count);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_failed_repair_is_repeated_soon_while_an_operator_waits() {
+    let mut cluster = TestCluster::start(5);
+    TestData::store(&cluster, 0).await;
+    cluster.wipe_node(1);
+    cluster.network.block_method(1, CompareRecords::METHOD);
+    sleep(10 * GRACE_PERIOD).await;
+    assert!(sum_health(&cluster, |health| health.pending_repair_count) > 0);
+    cluster.network.heal();
+    let deadline = Instant::now() + GRACE_PERIOD / 2;
+    while sum_health(&cluster, |health| health.pending_repair_count) > 0 {
+        assert!(Instant::now() < deadline, "a repair still waits for its backoff");
+        cluster.nodes.iter().for_each(|node| node.replication.expedite_repairs());
+        sleep(Duration::from_millis(250)).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,5 +1,6 @@
 //! Uploads and reads of striped blobs, and the fixtures for all tests of stripes.
 
+mod backups;
 mod churn;
 mod conversion;
 mod repair;

@@ -110,16 +110,41 @@ async fn a_deleted_stripe_does_not_decide_the_layout_of_a_later_upload() {
 
 #[tokio::test(start_paused = true)]
 async fn a_rolling_backup_has_the_blobs_that_are_converted_during_it() {
-    check_rolling_backup(0..0).await;
+    check_rolling_backup(async |_| {}).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_rolling_backup_has_the_blobs_of_nodes_that_restart_before_their_copy() {
-    check_rolling_backup(8..17).await;
+    check_rolling_backup(async |cluster| {
+        for node in 8..17 {
+            sleep(Duration::from_secs(5)).await;
+            cluster.restart_node(node);
+        }
+    })
+    .await;
 }
 
-/// Converts the blobs after eight copies, and after a further restart of `restarted_nodes`.
-async fn check_rolling_backup(restarted_nodes: std::ops::Range<u32>) {
+#[tokio::test(start_paused = true)]
+async fn a_rolling_backup_has_the_blobs_after_a_restart_of_all_nodes() {
+    check_rolling_backup(async |cluster| (0..17).for_each(|node| cluster.restart_node(node))).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rolling_backup_has_the_blobs_of_disks_that_are_replaced_before_or_after_their_copy() {
+    for nodes in [0..8, 8..17] {
+        check_rolling_backup(async |cluster| {
+            for node in nodes.clone() {
+                cluster.wipe_node(node);
+                cluster.wait_until_confirmed(0).await;
+                cluster.check_stop().await;
+            }
+        })
+        .await;
+    }
+}
+
+/// Converts the blobs after eight copies and `inject_fault`.
+async fn check_rolling_backup(inject_fault: impl AsyncFn(&mut TestCluster)) {
     use Layout::{Replicas, Stripes};
     for (first_layout, second_layout) in [(Replicas, Stripes), (Stripes, Replicas)] {
         let (options, policy) = create_options();
@@ -128,21 +153,12 @@ async fn check_rolling_backup(restarted_nodes: std::ops::Range<u32>) {
         let (blobs, mut snapshots) = (cluster.upload_scattered_blobs(30).await, Vec::new());
         for node in 0..17 {
             if node == 8 {
-                for node in restarted_nodes.clone() {
-                    sleep(Duration::from_secs(5)).await;
-                    cluster.crash_node(node);
-                    cluster.restart_node(node);
-                }
+                inject_fault(&mut cluster).await;
                 policy.lock().uploads = second_layout;
                 policy.lock().converts_existing = true;
                 sleep(3 * GRACE_PERIOD).await;
             }
-            cluster.wait_until("all nodes are healthy", |c| c.count_unhealthy_nodes() == 0).await;
-            (0..17).for_each(|node| cluster.get_replication(node).record_stop_check());
-            sleep(Duration::from_secs(1)).await;
-            cluster.crash_node(node);
-            snapshots.push(cluster.get_node(node).disk.take_snapshot());
-            cluster.restart_node(node);
+            snapshots.push(cluster.back_up_node(node).await);
         }
         let has_one_layout = |cluster: &TestCluster| {
             blobs.iter().all(|blob| match second_layout {
@@ -151,11 +167,7 @@ async fn check_rolling_backup(restarted_nodes: std::ops::Range<u32>) {
             })
         };
 
-        (0..17).for_each(|node| cluster.crash_node(node));
-        for (node, snapshot) in (0..).zip(&snapshots) {
-            cluster.get_node(node).disk.roll_back(snapshot);
-            cluster.restart_node(node);
-        }
+        cluster.restore_snapshots(&snapshots);
         for (blob, _) in &blobs {
             let mut shards = cluster.list_shards(&blob.handle().hash);
             shards.dedup_by_key(|(index, _)| *index);

@@ -1,0 +1,106 @@
+//! The replicas and shards that a draining node has handed off, but keeps for a rolling backup.
+//!
+//! The new holders may have been copied before they received a part, so only this node's copy would have
+//! it. A *retired* part has met the conditions for a drop (I8), and this process treats it as absent. A
+//! confirmation makes it an ordinary part again, and so does a restart. `tests/drop_model.rs` checks that.
+
+use crate::repair::ReplicaScanner;
+use crate::state::State;
+use hashfold_model::{Hash, MemberRole, NodeIndex, Set, ShardId};
+use hashfold_store::Shard;
+use parking_lot::Mutex;
+use std::sync::Arc;
+
+/// It may also list parts that were collected or found damaged since.
+#[derive(Default)]
+pub struct RetiredParts {
+    pub replicas: Mutex<Set<Hash>>,
+    pub shards: Mutex<Set<ShardId>>,
+}
+
+impl RetiredParts {
+    pub fn count_parts(&self) -> u64 {
+        let replica_count = self.replicas.lock().len();
+        (replica_count + self.shards.lock().len()) as u64
+    }
+}
+
+impl State {
+    pub fn is_draining(&self) -> bool {
+        let view = self.view.borrow();
+        view.find_member(self.local_index).is_some_and(|member| member.role == MemberRole::Draining)
+    }
+
+    /// Whether the data that this node has handed off to `holders` must stay on its disk.
+    pub async fn must_retire_data(&self, holders: &[NodeIndex]) -> bool {
+        self.is_draining() && self.may_backup_need_parts(holders, holders.len()).await
+    }
+
+    /// Whether this node has a replica of `hash` that is not retired.
+    pub fn has_active_replica(&self, hash: &Hash) -> bool {
+        self.store.is_durable(hash) && !self.retired_parts.replicas.lock().contains(hash)
+    }
+
+    pub fn is_shard_retired(&self, shard: &Shard) -> bool {
+        self.retired_parts.shards.lock().contains(&shard.get_id())
+    }
+
+    /// The local shards of `hash` that are not retired.
+    pub fn find_active_shards(&self, hash: &Hash) -> Vec<Shard> {
+        let mut shards = self.store.find_shards(hash);
+        shards.retain(|shard| !self.is_shard_retired(shard));
+        shards
+    }
+
+    /// Call it before this node confirms a shard of `hash`, and after the check of its mark.
+    pub fn reactivate_shards(&self, hash: Hash) {
+        for shard in self.store.find_shards(&hash) {
+            let was_retired = self.retired_parts.shards.lock().remove(&shard.get_id());
+            if was_retired {
+                self.stripes.queue.lock().request_check(hash);
+            }
+        }
+    }
+
+    /// Ends the handoff of the marked replicas `hashes`, which `holders` have confirmed.
+    pub async fn release_replicas(
+        self: &Arc<Self>,
+        hashes: Vec<Hash>,
+        holders: &[NodeIndex],
+    ) -> hashfold_store::Result<()> {
+        if self.must_retire_data(holders).await {
+            self.retired_parts.replicas.lock().extend(hashes);
+            return Ok(());
+        }
+        self.run_blocking(move |state| state.store.remove_copies(&hashes)).await
+    }
+
+    /// Ends the handoff of the marked shards `ids`, whose blob `holders` have confirmed.
+    pub async fn release_shards(
+        self: &Arc<Self>,
+        ids: Vec<ShardId>,
+        holders: &[NodeIndex],
+    ) -> hashfold_store::Result<()> {
+        if !ids.is_empty() && self.must_retire_data(holders).await {
+            self.retired_parts.shards.lock().extend(ids);
+            return Ok(());
+        }
+        self.run_blocking(move |state| ids.iter().try_for_each(|id| state.store.remove_shard(id)))
+            .await
+    }
+
+    /// Lists the store, since `retired_parts` may count parts that are gone.
+    pub async fn are_all_parts_retired(self: &Arc<Self>) -> bool {
+        if self.store.get_usage().durable_count > self.retired_parts.count_parts() {
+            return false;
+        }
+        let mut scanner = ReplicaScanner::new();
+        while let Some(page) = scanner.read_page(self).await {
+            if !page.is_empty() {
+                return false;
+            }
+        }
+        let mut shards = self.iterate_shard_pages(Hash::default()).flatten();
+        !scanner.has_failed && shards.all(|shard| self.is_shard_retired(&shard))
+    }
+}

@@ -1,0 +1,130 @@
+//! Drains during a rolling backup.
+
+use super::*;
+use hashfold_model::MemberRole;
+use hashfold_store::DiskSnapshot;
+use std::ops::Range;
+
+impl TestCluster {
+    /// Like `ok-to-stop`.
+    pub(super) async fn check_stop(&self) {
+        self.wait_until("all nodes are healthy", |c| c.count_unhealthy_nodes() == 0).await;
+        join_all(self.nodes.iter().map(|node| node.replication.record_stop_check())).await;
+    }
+
+    /// Stops `node` as the runbook does, and returns a copy of its disk.
+    pub(super) async fn back_up_node(&mut self, node: NodeIndex) -> DiskSnapshot {
+        self.check_stop().await;
+        sleep(Duration::from_secs(1)).await;
+        self.crash_node(node);
+        let snapshot = self.get_node(node).disk.take_snapshot();
+        self.restart_node(node);
+        snapshot
+    }
+
+    pub(super) fn restore_snapshots(&mut self, snapshots: &[DiskSnapshot]) {
+        (0..snapshots.len() as NodeIndex).for_each(|node| self.crash_node(node));
+        for (node, snapshot) in (0..).zip(snapshots) {
+            self.get_node(node).disk.roll_back(snapshot);
+            crate::remove_stop_check_marker(&self.get_node(node).disk).unwrap();
+            self.restart_node(node);
+        }
+    }
+
+    async fn drain_nodes(&self, nodes: Range<NodeIndex>) {
+        for node in nodes {
+            self.update_member(node, |member| member.role = MemberRole::Draining);
+            self.wait_until_empty(node).await;
+        }
+    }
+
+    async fn wait_until_empty(&self, node: NodeIndex) {
+        let replication = self.get_replication(node);
+        let result =
+            tokio::time::timeout(10 * GRACE_PERIOD, replication.wait_until_drained()).await;
+        assert!(
+            result.is_ok(),
+            "node {node} of {}: {:?}",
+            self.nodes.len(),
+            replication.get_health()
+        );
+        assert!(replication.close_if_empty());
+        assert_eq!(replication.get_health().durable_object_count, 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rolling_backup_has_the_data_of_nodes_that_drain_before_their_copy() {
+    // With 17 nodes, the stripes become replicas.
+    for (node_count, first_drained_node) in [(7, 3), (17, 9), (26, 18)] {
+        let mut cluster = start_cluster(node_count);
+        let (blobs, records) =
+            (cluster.upload_scattered_blobs(60).await, create_step_records(0..200));
+        cluster.get_replication(0).write_step_records(records.clone()).await.unwrap();
+        let mut snapshots = Vec::new();
+        for node in 0..node_count {
+            if node == first_drained_node {
+                cluster.drain_nodes(node..node_count).await;
+            }
+            snapshots.push(cluster.back_up_node(node).await);
+        }
+
+        cluster.restore_snapshots(&snapshots);
+        for (blob, _) in &blobs {
+            let hash = blob.handle().hash;
+            let mut shards = cluster.list_shards(&hash);
+            shards.dedup_by_key(|(index, _)| *index);
+            let replica_count = cluster.list_object_holders(&hash).len();
+            assert!(shards.len() >= 12 || replica_count > 0, "{node_count} copies lack a blob");
+            assert!(cluster.list_record_holders(TableId::Objects, &hash).len() >= 3);
+        }
+        for (key, _) in &records {
+            assert!(cluster.list_record_holders(TableId::Steps, key).len() >= 3);
+        }
+        // No backup is in progress in the restored cluster.
+        for node in first_drained_node..node_count {
+            cluster.wait_until_empty(node).await;
+            assert_eq!(cluster.get_node(node).store.get_usage().durable_count, 0);
+        }
+        cluster.wait_until("all nodes are healthy", |c| c.count_unhealthy_nodes() == 0).await;
+        assert!(records.iter().all(|(key, _)| cluster.is_record_placed(TableId::Steps, key)));
+        cluster.assert_fetchable_without_caches(&blobs).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_drained_node_hands_off_a_retired_replica_again_once_it_has_confirmed_it() {
+    let mut cluster = start_cluster(5);
+    let blobs = cluster.upload_scattered_blobs(20).await;
+    for node in 0..4 {
+        cluster.back_up_node(node).await;
+    }
+    cluster.drain_nodes(4..5).await;
+    let has_replica =
+        |(blob, _): &&(Object, _)| cluster.get_node(4).store.is_durable(&blob.handle().hash);
+    let (blob, position) = blobs.iter().find(has_replica).unwrap();
+    let query = [(blob.handle(), *position, NodeList::from_slice(&[4]))];
+    assert_eq!(cluster.get_replication(0).state.confirm_replicas(&query).await[0][..], [4]);
+    cluster.get_replication(4).state.update_retirement_status().await;
+    assert!(!cluster.get_replication(4).close_if_empty());
+    cluster.wait_until_empty(4).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_finds_the_shards_of_a_blob_that_a_second_upload_has_moved_far_away() {
+    let (mut cluster, mut snapshots) = (start_cluster(40), Vec::new());
+    let blobs = cluster.upload_scattered_blobs(10).await;
+    for node in 0..40 {
+        if node == 20 {
+            let moved_blobs = blobs.iter().map(|(blob, position)| (blob.clone(), !position));
+            let replication = cluster.get_replication(HOME);
+            replication.store_placed_objects(OTHER_TENANT, moved_blobs.collect()).await.unwrap();
+            sleep(GRACE_PERIOD).await;
+        }
+        snapshots.push(cluster.back_up_node(node).await);
+    }
+    cluster.restore_snapshots(&snapshots);
+    sleep(3 * GRACE_PERIOD).await;
+    cluster.wait_until("all nodes are healthy", |c| c.count_unhealthy_nodes() == 0).await;
+    cluster.assert_fetchable_without_caches(&blobs).await;
+}
