@@ -14,32 +14,23 @@ The independent tests saw these once, or found them by reading. Each needs a scr
   expressions, 16 differed from xarray's, apparently by rounding, infinities or time units. They were not traced. Another 1,500 chains
   had one difference, [in `arccosh`](../bugs/arccosh-of-negative-number.md).
 - A restart drops the test of a doubted node that is down. Its earlier results are still reviewed.
-- After a rollback, a delayed deletion may take a later upload of a tree if the log has lost that tree's root
-  ([why](../bugs/delayed-deletion-after-lost-epochs.md)).
 
 ## Hangs, refusals and costs
 
 - Local nodes that were paused for 90% of the time, or that shared a CPU with three busy processes, were not named as outliers on an overloaded machine.
 - With `execute_twice`, a job takes about 38 s instead of 15 s to fail on full disks. The cause is not isolated.
   `is_waiting_for_disk_space` counts a check's executor.
-- A failed survey for the progress message of `cluster remove` ends the command.
 - In a user's function, the integer checks double an operation's memory, and an exact subnormal product raises an underflow error
   if the function asks for such errors. Any edit of these checks changes the hashes of users' functions.
 - A node limited to 100 kB/s delays jobs by minutes.
 - Three unrepaired candidates of any one key block every confirmation of the placement, and a search among over 128 candidates proves
   nothing. Confirming each segment on its own would end both.
 - A release whose evaluation no other job has loads every retained description, one at a time (`reassign_evaluations`).
-- With two of five nodes drained, the removal of a dead third is refused.
 - No budget covers a worker's queues for other coordinators' graphs, or large awaits of several tenants or levels of a recursion
   ([details](../bugs/admitted-graph-exceeds-node-memory.md)).
 - The client of `e766293` reports `wait` against newer nodes as `unavailable`, instead of asking for an upgrade.
 - In a user's function, `np.ndarray.take` cannot be pickled.
-- The lowest seed needs `admin-token` at every start.
-- A release removes a stored description in its first pass. If its second pass, after a concurrent release, then fails, the repeated
-  release lists nothing, and the shared objects stay readable until the sweep. A deletion has no second pass.
 - Each upload of stored bytes picks a new position, and the earlier holders seem to keep their copies.
-- `upload` may skip a directory whose entry was once removed, was stored again, and then lost its record but not its last copy. It uses
-  the confirmation that [misled `wait`](../bugs/wait-misses-entry-with-tombstone.md).
 - With 1,500 lost epochs, 7 of 16 parallel deletions got 503 "removals overtook the request 256 times", and their retries succeeded.
   Deletions that share an `?epoch=` from before the first skip of lost epochs report `kept` until they use a new one.
 - In one of two runs, a node had not rejoined two moved nodes 40 s after a partition ended, while their retired old machines ran.
@@ -72,6 +63,3 @@ fail; and churn and single cut links in clusters of over 128 nodes.
 Each was seen at most once, or found by reading.
 
 - A load with lazy graphs that was stopped early reported five unfinished jobs and two undercharges. Neither was examined.
-- With four of seven disks below half of their reserve, `eval`, `verify` and small deletions are refused too.
-- After four drains of striped data, one pending repair blocked `ok-to-stop` for 50 s.
-- A backup's pages have no memory budget, a driver that alone cannot reach the bucket is never replaced, and `--take-over` fences before it verifies.

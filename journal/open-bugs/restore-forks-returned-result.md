@@ -21,3 +21,5 @@ does not help if A was the wrong one, either. The script does not even run `clus
 - `backup start --synchronous` is such a record: no result is returned before the bucket has it. `a_synchronous_backup_has_every_returned_result_after_the_loss_of_a_loaded_site` tests that.
 - The default mode forgets about the last 2 s. It stays the default, because the synchronous mode withholds all results while the bucket or three nodes are unreachable.
 - A disk that has survived is such a record too. If it takes part in the restore, its log is the newest, and nothing is forgotten.
+
+`tests/known_bugs/operator/restore-forks-returned-result.py` is the expected failure.

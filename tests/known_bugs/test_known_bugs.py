@@ -27,10 +27,12 @@ STRICT_SCRIPTS = {
     "endless-step-delays-other-tenant",
     "killed-deferred-write-leaves-template",
     "missing-values-make-store-unreadable",
+    "restore-forks-returned-result",
 }
 # The variable with the path of a further build, without which a script is skipped.
 BINARY_VARIABLES = {
     "handovers-load-the-busy-home": "HASHFOLD_BENCH_BINARY",
+    "restore-forks-returned-result": "HASHFOLD_FAULT_BINARY",
 }
 
 
