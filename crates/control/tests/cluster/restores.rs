@@ -287,8 +287,15 @@ async fn a_restore_does_not_wait_for_a_removed_member() {
     cluster.mark_for_restore(&[]).await;
     cluster.start_nodes(0..5).await;
     cluster.wait_until_settled().await;
+    // Its marked copy may have data that a rolling backup lacks, but needs an operator's consent.
+    let operator_token = cluster.operator_token.take();
     cluster.start_node(5).await;
-    wait_until("node 5 is refused", || cluster.get_control(5).is_removed()).await;
+    sleep(Duration::from_secs(60)).await;
+    assert!(cluster.get_view(0).find_member(5).is_none() && !cluster.get_control(5).is_ready());
+    cluster.crash_node(5);
+    cluster.operator_token = operator_token;
+    cluster.start_node(5).await;
+    wait_until("node 5 serves", || cluster.get_control(5).is_ready()).await;
 }
 
 /// The simulated network gives both clusters the same addresses, so only the ID separates them.
