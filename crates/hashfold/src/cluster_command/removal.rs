@@ -92,7 +92,8 @@ mod tests {
             for mut stream in listener.incoming().flatten() {
                 let lines = BufReader::new(&stream).lines().map_while(Result::ok);
                 let head = String::from_iter(lines.take_while(|line| !line.is_empty()));
-                let body = json!({"node": 0, "members": members, "health": {}}).to_string();
+                let body =
+                    json!({"node": 0, "members": members, "health": {}, "reports": []}).to_string();
                 let status = if head.contains("survey=true") { 503 } else { 200 };
                 members.retain(|_| status == 200);
                 let headers = format!("connection: close\r\ncontent-length: {}", body.len());
