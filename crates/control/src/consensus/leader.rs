@@ -158,14 +158,17 @@ impl Consensus {
         })
     }
 
-    pub(super) fn advance_leadership(&mut self) {
-        // Others may have committed entries during a pause, and a rolled-back disk may have lost them. Only
-        // an election begins the generation that this needs.
+    /// Others may have committed entries during a pause, and a rolled-back disk may have lost them. Only an
+    /// election begins the generation that this needs, so the step precedes the answers to queued messages.
+    pub(super) fn step_down_after_pause(&mut self) {
         let timeout = self.timeouts.election * LEADERSHIP_TIMEOUT_FACTOR;
         if self.leadership.as_ref().is_some_and(|leader| self.now > leader.last_round_at + timeout)
         {
             self.step_down(self.raft.term);
         }
+    }
+
+    pub(super) fn advance_leadership(&mut self) {
         if self.get_round_deadline().is_some_and(|deadline| deadline <= self.now) {
             self.start_round();
         }

@@ -202,6 +202,7 @@ impl Consensus {
 
     pub fn set_time(&mut self, now: Instant) {
         self.now = now;
+        self.step_down_after_pause();
     }
 
     /// A node whose table lacks applied records votes, but is not current.
