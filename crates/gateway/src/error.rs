@@ -144,7 +144,7 @@ impl From<StoreError> for ApiError {
             StoreError::Body(cause) if cause.kind() == std::io::ErrorKind::TimedOut => {
                 Self::new(ErrorCode::Unavailable, &error)
             }
-            StoreError::Body(_) => Self::from_invalid_input(error),
+            StoreError::Body(_) | StoreError::Refused(_) => Self::from_invalid_input(error),
         }
     }
 }

@@ -204,6 +204,8 @@ pub enum StoreError {
         "object {0} was deleted or released after the upload's epoch; repeat it with the current one"
     )]
     Removed(Hash),
+    #[error("{0}")]
+    Refused(String),
     #[error("cannot read the upload: {0}")]
     Body(std::io::Error),
 }

@@ -255,7 +255,7 @@ impl Retention {
         let objects = self.read_granted_objects(tenant, &borrowed).await?;
         match objects.iter().find(|object| object.state < GrantState::Input) {
             Some(object) => Err(JobError::Refused(format!(
-                "object {} comes from a job that another tenant has shared, so no ref or share may retain it",
+                "object {} comes from a job that another tenant has shared, so no ref, share or uploaded tree may retain it",
                 object.hash
             ))),
             None => Ok(()),

@@ -308,7 +308,7 @@ impl Retention {
         trees: Vec<(Object, Position)>,
     ) -> Result<(), StoreError> {
         let tree_hashes: Vec<Hash> = trees.iter().map(|(tree, _)| tree.handle().hash).collect();
-        let mut guarded_hashes = tree_hashes.clone();
+        let mut stored_entries = Vec::new();
         let size_bytes: usize = trees.iter().map(|(tree, _)| tree.bytes().len()).sum();
         let mut stored_subtrees = Vec::new();
         self.run_in_place(size_bytes / size_of::<Handle>(), || {
@@ -316,9 +316,11 @@ impl Retention {
             for (hash, (tree, _)) in tree_hashes.iter().zip(&trees) {
                 let Ok(tree) = Tree::decode(tree.bytes()) else { continue };
                 for entry in tree.entries() {
-                    guarded_hashes.push(entry.handle.hash);
-                    if entry.handle.kind == Kind::Tree && !sent_hashes.contains(&entry.handle.hash)
-                    {
+                    if sent_hashes.contains(&entry.handle.hash) {
+                        continue;
+                    }
+                    stored_entries.push(entry.handle.hash);
+                    if entry.handle.kind == Kind::Tree {
                         stored_subtrees.push((*hash, entry.clone()));
                     }
                 }
@@ -331,7 +333,13 @@ impl Retention {
                 .store_granted_objects(&Grant::for_root(tenant, epoch), trees.clone())
                 .await?;
             let mut hashes = self.list_subtree_entries(tenant, &stored_subtrees).await?;
-            hashes.extend(&guarded_hashes);
+            // The root would keep a borrowed entry beyond the share and the tenant's jobs.
+            hashes.extend(&stored_entries);
+            self.refuse_borrowed_objects(tenant, &hashes).await.map_err(|error| match error {
+                JobError::Refused(message) => StoreError::Refused(message),
+                error => convert_error(error),
+            })?;
+            hashes.extend(&tree_hashes);
             match self.add_tree_roots(uploader, guard, &tree_hashes, &hashes).await {
                 Ok(()) => return Ok(()),
                 Err(JobError::UnknownObjects(_)) => {}

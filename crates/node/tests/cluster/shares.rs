@@ -1,11 +1,12 @@
 //! What a share makes free, and what its recipient keeps.
 
-use crate::deletion::{create_directory, delete_object, get_hash};
+use crate::deletion::{create_directory, delete_object, get_hash, is_readable, put_objects};
 use crate::harness::{Cluster, TENANT, create_step, parse_graph};
 use crate::partitioned_jobs::partition_every_job;
 use hashfold_control::Share;
 use hashfold_model::{Hash, JobId, Object, TenantId};
 use hashfold_node::{AnswerStatus, JobError, JobOptions, RefUpdate};
+use hashfold_replication::StoreError;
 use serde_json::{Value, json};
 use std::time::Duration;
 use tokio::time::sleep;
@@ -187,8 +188,33 @@ async fn tree_does_not_make_its_borrowed_entry_an_upload() {
         let result = node.retention.set_ref(TENANT, update).await;
         assert!(matches!(result, Err(JobError::Refused(_))), "{result:?}");
     };
-    node.retention.upload_objects(TENANT, vec![(tree.clone(), 0)]).await.unwrap();
+    let result = node.retention.upload_objects(TENANT, vec![(tree.clone(), 0)]).await;
+    assert!(matches!(result, Err(StoreError::Refused(_))), "{result:?}");
     assert_ref_is_refused(tree.handle().hash).await;
     delete_object(node, tree.handle().hash).await;
     assert_ref_is_refused(get_hash(&objects[1])).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn tree_keeps_a_borrowed_entry_only_if_its_bytes_are_uploaded() {
+    for sends_bytes in [false, true] {
+        let mut cluster = Cluster::start(5).await;
+        let blob = Object::from_blob("confidential");
+        let (hash, inner) = (blob.handle().hash, create_directory(&[blob]));
+        let directory = json!({"name": "blob", "hash": inner[1].handle().hash});
+        let objects = [cluster.upload_module("toolbox").await, directory];
+        let create_lines =
+            |command| [&objects[..], &[create_step("a", "toolbox", command, &["blob"])]].concat();
+        let share = share_lines(&cluster, inner.clone(), &create_lines("echo owner")).await;
+        let job = cluster.run_lines(&create_lines("echo recipient")).await.status.job;
+        let (node, outer) = (cluster.get_gateway(), create_directory(&inner[1..]).pop().unwrap());
+        if sends_bytes {
+            put_objects(node, &inner).await;
+        }
+        let result = node.retention.upload_objects(TENANT, vec![(outer, 0)]).await;
+        node.retention.unshare_job(share, None).await.unwrap();
+        node.retention.release_job(TENANT, job).await.unwrap();
+        assert_eq!(is_readable(node, hash).await, sends_bytes);
+        assert_eq!(result.is_ok(), sends_bytes, "{result:?}");
+    }
 }
