@@ -19,6 +19,10 @@ and waits for that run. It reads the records again after 5 s, and then ever more
 If the owner depends on the waiter, the waiter takes the steps over, so no cycle of waits forms. A waiter evaluates at its own depth, as before.
 The 1,300 steps take 3,632 executions, of which the replays of awaiting steps are a part.
 
+With 4,000 steps, a node of 1 GiB still reached 1,192 MiB. A step's record lists every await that has needed it, and hundreds of awaits read such records at once.
+A job now loads or links at most two closures of 256 thunks or more at a time on each node. The peak
+was then 446 MiB in one run, and about 510 MiB in another. That graph takes over three minutes, so no test runs it.
+
 | option | verdict |
 | --- | --- |
 | Register each execution | It costs a call for each thunk, and every waiter keeps its whole graph. |

@@ -17,6 +17,8 @@ The independent tests saw these once, or found them by reading. Each needs a scr
 
 ## Hangs, refusals and costs
 
+- A random graph of 4,000 steps, of which a fifth await an earlier one, takes over three minutes and 4 to 7 executions for each step, since each await links all its
+  inputs ([details](../bugs/awaits-repeat-shared-inputs.md)). One run executed nothing for 50 s, perhaps until a waiter read its records again. That was not traced.
 - Local nodes that were paused for 90% of the time, or that shared a CPU with three busy processes, were not named as outliers on an overloaded machine.
 - With `execute_twice`, a job takes about 38 s instead of 15 s to fail on full disks. The cause is not isolated.
   `is_waiting_for_disk_space` counts a check's executor.

@@ -22,6 +22,7 @@ use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 
 /// The holders of a smaller object are not worth a lookup before planning.
@@ -41,6 +42,25 @@ const HELD_RUN_BYTES: u64 = 8 << 10;
 /// An evaluation that waits for memory repeats its `UnregisterAwaits`, which may be lost.
 const UNREGISTRATION_INTERVAL: Duration = Duration::from_secs(5);
 
+/// Limits the large closures of one job whose thunks or records are in transit to this node. No
+/// reservation knows their size: a record lists every await that has needed its step.
+struct ClosurePermits(Semaphore);
+
+impl Default for ClosurePermits {
+    fn default() -> Self {
+        Self(Semaphore::new(2))
+    }
+}
+
+impl ClosurePermits {
+    /// Its holder must not wait for memory or for another evaluation.
+    async fn acquire_permit(&self, thunk_count: usize) -> Option<SemaphorePermit<'_>> {
+        const MIN_THUNK_COUNT: usize = 256;
+        (thunk_count >= MIN_THUNK_COUNT).then_some(())?;
+        self.0.acquire().await.ok()
+    }
+}
+
 /// What the nested runs of one job share on this node.
 #[derive(Default)]
 pub(crate) struct ThunkCache {
@@ -49,6 +69,7 @@ pub(crate) struct ThunkCache {
     pub checked_outcomes: Mutex<Map<Hash, Outcome>>,
     /// The tables of [`RunContext::lazy_limits`] that this node has loaded, by hash.
     pub(super) limits_tables: tokio::sync::Mutex<Map<Hash, LimitsTable>>,
+    closure_permits: ClosurePermits,
 }
 
 pub(crate) struct NestedRequest {
@@ -174,10 +195,13 @@ impl Coordinator {
     /// Loads the thunks and every thunk that they name, a level at a time.
     async fn load_thunk_closure(&self, request: &NestedRequest) -> Result<Map<Hash, Thunk>, Stop> {
         let (mut thunks, mut level) = (Map::default(), request.thunks.clone());
-        let total_bytes = AtomicUsize::new(0);
+        let (total_bytes, mut permit) = (AtomicUsize::new(0), None);
         while !level.is_empty() {
             level.sort_unstable();
             level.dedup();
+            if permit.is_none() {
+                permit = request.cache.closure_permits.acquire_permit(thunks.len()).await;
+            }
             let hints = &request.context.thunk_holders;
             let load = |hash: &Hash| {
                 self.load_thunk(
@@ -291,7 +315,10 @@ impl Coordinator {
         if let Some(node) = request.preferred_worker {
             progress.prefer_worker(progress.outputs()[0], node);
         }
-        let loading = self.load_records(&mut progress, |_| true);
+        let loading = async {
+            let _permit = request.cache.closure_permits.acquire_permit(graph.step_count()).await;
+            self.load_records(&mut progress, |_| true).await
+        };
         let (locations, ()) =
             tokio::join!(biased; self.locate_graph_objects(&graph, request), loading);
         (0..).zip(locations?).for_each(|(index, location)| progress.set_object(index, location));
@@ -312,7 +339,10 @@ impl Coordinator {
         let edge = StepRecord { parents: vec![request.parent_key], ..StepRecord::default() };
         let demanded = progress.demanded_steps().iter().map(|step| hashes[*step as usize]);
         let keys: Vec<Hash> = demanded.filter(|key| *key != request.parent_key).collect();
-        let linking = self.write_records(|| keys.iter().map(|key| (*key, edge.clone())).collect());
+        let linking = async {
+            let _permit = request.cache.closure_permits.acquire_permit(keys.len()).await;
+            self.write_records(|| keys.iter().map(|key| (*key, edge.clone())).collect()).await;
+        };
 
         let mut driver = RunDriver::new(self, progress, RunGoal::Evaluate);
         // The waiting step has no outcome after any abort, and only it can replace a lost input.
