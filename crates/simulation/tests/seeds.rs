@@ -38,15 +38,6 @@ fn promises_hold_under_random_faults() {
     assert!(sum(|report| report.timeout_count) > 10);
 }
 
-/// An expected failure that is not strict, because any change of timing can make a seed miss its bug.
-/// Every other promise must hold.
-fn allow_violation(seed: u64, options: &Options, promise: Promise) {
-    let violations = collect_reports(seed..seed + 1, options).remove(0).violations;
-    assert!(violations.iter().all(|violation| violation.promise == promise), "{violations:#?}");
-    let outcome = if violations.is_empty() { "xpass" } else { "xfail" };
-    println!("{outcome}: seed {seed}: {violations:?}");
-}
-
 /// On an earlier commit, these seeds showed `journal/bugs/damage-is-not-a-third-failure.md`.
 #[test]
 fn damaged_file_counts_as_a_third_failure() {
@@ -69,11 +60,11 @@ fn lost_minority_waives_no_key_with_an_intact_holder() {
     assert_no_violation(&[run_seed(72035549, &Options::default())]);
 }
 
-/// See `journal/open-bugs/checked-job-stalls-after-a-loss.md`.
+/// On an earlier commit, this seed showed `journal/bugs/checked-job-stalls-after-a-loss.md`.
 #[test]
-fn lost_minority_may_stall_a_checked_job() {
+fn lost_minority_stalls_no_checked_job() {
     let options = Options { uses_stripes: true, ..Options::default() };
-    allow_violation(73500001, &options, Promise::Completion);
+    assert_no_violation(&[run_seed(73500001, &options)]);
 }
 
 /// On an earlier commit, this seed showed `journal/bugs/stale-node-restores-deleted-objects.md`.
