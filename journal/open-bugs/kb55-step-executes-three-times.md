@@ -12,3 +12,5 @@ could doubt every input of an unfinished step after a worker's loss, at the cost
 
 `lost_worker_may_violate_only_recomputation` in `crates/simulation/tests/seeds/scheduling.rs` runs both seeds as expected failures.
 `SingleArrival` fails in seed 4664 and `IdleSlots` in 5102. Those bound traffic and speed, and were not traced.
+
+On `52d16f94`, seeds 4268, 5448 and 4664 pass without a known fix, and `Recomputation` holds in 185 new seeds. `IdleSlots` still fails in 5102, and after later commits in 74210010.
