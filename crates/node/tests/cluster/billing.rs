@@ -777,6 +777,7 @@ async fn restart_after_a_loss_does_not_read_each_key_list_again() {
     run_as(&cluster, TENANT, &create_fan_out(&modules, "first", 0..700), None).await;
     assert_exact_bills_after_loss(&mut cluster, 300).await;
     sleep(Duration::from_secs(1)).await;
+    restart_all_nodes(&mut cluster).await;
     // A job that still read the list would now waive every key in the lost ranges.
     let stores = || cluster.nodes.values().map(|node| node.store());
     let copies = stores().flat_map(|store| store.list_replicas(Hash::default(), 10_000).unwrap());
@@ -784,7 +785,6 @@ async fn restart_after_a_loss_does_not_read_each_key_list_again() {
     let hashes = Vec::from_iter(lists.map(|handle| handle.hash));
     assert!(!hashes.is_empty());
     stores().for_each(|store| store.remove_objects(&hashes).unwrap());
-    restart_all_nodes(&mut cluster).await;
 
     let lines = create_fan_out(&modules, "third", 300..1000);
     let status = run_as(&cluster, TENANT, &lines, None).await.status;
