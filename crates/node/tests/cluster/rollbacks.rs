@@ -282,3 +282,34 @@ async fn a_delayed_deletion_spares_a_later_upload_of_a_tree_whose_root_the_log_h
     assert!(is_readable(node, hash).await);
     assert_eq!(delete_object(node, hash).await, DeletionStatus::Deleted);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_delayed_deletion_spares_a_later_upload_if_a_paused_leader_resumes_beside_an_old_copy() {
+    let (mut cluster, objects) = (Cluster::start(5).await, [Object::from_blob("a")]);
+    let hash = put_objects(cluster.get_gateway(), &objects).await;
+    let token = cluster.get_gateway().retention.issue_epoch_token(TENANT).await.unwrap();
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(cluster.get_gateway().control().get_status().leader, Some(0));
+    for node in [0, 1] {
+        cluster.nodes[&node].tasks().pause();
+        cluster.network.isolate_node(node);
+    }
+    cluster.crash_node(2);
+    let snapshot = cluster.get_disk(2).take_snapshot();
+    cluster.start_node(2).await;
+    sleep(Duration::from_secs(30)).await;
+    let status = delete_with_token(&cluster.nodes[&2], hash, token).await.unwrap();
+    assert_eq!(status, DeletionStatus::Deleted);
+    (2..5).for_each(|node| cluster.crash_node(node));
+    cluster.get_disk(2).roll_back(&snapshot);
+    cluster.network.heal();
+    cluster.start_node(2).await;
+    sleep(Duration::from_secs(1)).await;
+    [0, 1].iter().for_each(|node| cluster.nodes[node].tasks().resume());
+    sleep(Duration::from_secs(30)).await;
+
+    let node = cluster.get_gateway();
+    assert!(!node.control().get_retention_status(TENANT).has_removals, "no entry is lost");
+    put_objects(node, &objects).await;
+    assert_eq!(delete_with_token(node, hash, token).await.unwrap(), DeletionStatus::UploadedLater);
+}
