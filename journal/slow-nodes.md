@@ -97,7 +97,7 @@ Each node compares itself with the median of three peers, and writes to the cont
 | `link` | A probe to two peers, after a reader reports a late read or the node's own reads are slow | 8 times slower than other sources | Less than 4 times slower |
 | `host` | From 24 nodes, while steps run: the process's CPU time and the host's idle time | For 0.4 s, under a sixth of a core on a host that is not idle, unless two of three peers are starved too or share its host, or an eighth of the nodes are outliers | After 15 s, and 4 times as long for each repetition, up to 10 minutes |
 
-A node's [own traffic](bugs/busy-nodes-call-themselves-slow.md) counts as its CPU time for `host`. From 24 nodes, a new `disk` or `link` verdict needs a quarter of a core to be idle.
+A node's [own traffic](bugs/busy-nodes-call-themselves-slow.md) counts as its CPU time for `host`. From 24 nodes, a new `disk` or `link` verdict needs a quarter of a core to be idle, or [a delay that lasts for 20 s](bugs/busy-host-hides-slow-disk.md).
 
 An outlier is left out of new plans and takes no handovers, and each of its executions may be copied after 0.1 s. Running jobs take their
 steps back: at once from a slow disk, link or host, and after 5 s from a slow CPU. A step that no other node may execute still goes to it.

@@ -20,7 +20,7 @@ Four such jobs then caused no verdict, and 7 fell between them.
 
 ## Cost
 
-In those clusters, a slow disk or link is named 0.2 s later, and not at all while its host is saturated. Two hosts that a real-time loop starved were still named,
+In those clusters, a slow disk or link is named 0.2 s later, and [20 s later](busy-host-hides-slow-disk.md) while its host is saturated. Two hosts that a real-time loop starved were still named,
 1.2 and 2.0 s after the job's receipt.
 
 ## Test

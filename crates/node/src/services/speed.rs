@@ -31,6 +31,9 @@ const REFERENCE_LIFETIME: Duration = Duration::from_secs(30);
 const DELAYED_REFERENCE_LIFETIME: Duration = Duration::from_secs(5);
 /// A new outlier is compared with a reference of at most this age, since a load may have slowed all nodes.
 const MAX_CONFIRMATION_AGE: Duration = Duration::from_millis(200);
+/// A saturated host delays reads, syncs and probes by itself, but a job's messages saturate it only
+/// for seconds. This also spans four probes of a slow link.
+const MAX_VERDICT_DEFERRAL: Duration = Duration::from_secs(20);
 const READ_PROBE_TIMEOUT: Duration = Duration::from_millis(80);
 const ASKED_PEER_COUNT: usize = 4;
 /// The reference is the median of the first replies, so one slow peer neither delays nor changes it.
@@ -145,13 +148,20 @@ fn compute_median(mut speeds: Vec<Speed>) -> Speed {
 impl Services {
     pub(crate) async fn monitor_speed(self) {
         let (mut reference, mut examined_rate) = (None, None);
+        // Since then, every check has found a delay of the disk or the link that is not logged.
+        let mut deferral_time: Option<Instant> = None;
         loop {
             sleep(MIN_CHECK_INTERVAL).await;
             let signal = self.speed.check_signal.notified();
             let is_requested = timeout(RECOVERY_CHECK_INTERVAL, signal).await.is_ok();
             let logged = self.control.get_slow_resources(self.index);
-            if !self.control.is_ready() || !is_requested && logged.is_empty() {
+            let is_due = is_requested || !logged.is_empty() || deferral_time.is_some();
+            if !self.control.is_ready() || !is_due {
+                deferral_time = None;
                 continue;
+            }
+            if !is_requested && deferral_time.is_some() {
+                self.replication.probe_local_disk().await;
             }
             let link = self.speed.is_link_slow.load(Relaxed).then_some(SlowResource::Link);
             let mut host = self.speed.is_host_slow.subscribe();
@@ -170,7 +180,15 @@ impl Services {
                 matches!(resource, SlowResource::Disk | SlowResource::Link)
                     && !logged.contains(resource)
             };
-            if resources.iter().any(is_new_delay) && self.is_host_saturated().await {
+            let is_deferred = resources.iter().any(is_new_delay)
+                && match deferral_time {
+                    Some(time) if time.elapsed() >= MAX_VERDICT_DEFERRAL => false,
+                    // The measurements may still be those of the saturated host.
+                    Some(_) if !is_requested => true,
+                    _ => self.is_host_saturated().await,
+                };
+            deferral_time = is_deferred.then(|| deferral_time.unwrap_or_else(Instant::now));
+            if is_deferred {
                 resources.retain(|resource| !is_new_delay(resource));
             }
             resources.extend(host.borrow().then_some(SlowResource::Host));

@@ -280,3 +280,47 @@ async fn disk_is_not_blamed_while_its_host_has_no_idle_time() {
         assert_eq!(list_outliers(&cluster), expected);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn disk_that_stays_slow_is_named_although_its_host_has_no_idle_time() {
+    let mut cluster = start_cluster().await;
+    PROCESSOR.with(|processor| processor.set_starved(true));
+    cluster.get_disk(SLOW_NODE).set_sync_latency(Duration::from_millis(200));
+    for index in 0..10_u8 {
+        cluster.upload_blob("blob", vec![index], SLOW_NODE).await;
+    }
+    wait_for_outliers(&cluster, &[(SLOW_NODE, SlowResource::Disk)]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn link_that_stays_slow_is_named_although_its_host_has_no_idle_time() {
+    let cluster = start_cluster().await;
+    PROCESSOR.with(|processor| processor.set_starved(true));
+    cluster.network.limit_link(SLOW_NODE, 1 << 20);
+    cluster.nodes[&SLOW_NODE].replication().start_link_examination(100 << 20);
+    wait_for_outliers(&cluster, &[(SLOW_NODE, SlowResource::Link)]).await;
+}
+
+/// No job of the nightly graph saturates a host for longer.
+#[tokio::test(start_paused = true)]
+async fn delays_that_end_with_each_saturation_of_12_s_make_no_outlier() {
+    let cluster = start_cluster().await;
+    let set_saturation = |is_saturated: bool| {
+        PROCESSOR.with(|processor| processor.set_starved(is_saturated));
+        let latency = Duration::from_millis(200) * u32::from(is_saturated);
+        cluster.get_disk(SLOW_NODE).set_sync_latency(latency);
+    };
+    for is_saturated in [true, false, true, false] {
+        set_saturation(is_saturated);
+        let end_time = Instant::now() + Duration::from_secs(if is_saturated { 12 } else { 5 });
+        while Instant::now() < end_time {
+            if is_saturated {
+                cluster.nodes[&SLOW_NODE].replication().probe_local_disk().await;
+            }
+            sleep(Duration::from_millis(100)).await;
+            assert_eq!(list_outliers(&cluster), []);
+        }
+        // The measurement of the last delay ends while the host is still saturated.
+        sleep(Duration::from_millis(500)).await;
+    }
+}
