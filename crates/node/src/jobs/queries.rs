@@ -65,7 +65,9 @@ impl Jobs {
     ) -> Result<JobStatus, JobError> {
         let entry = self.storage.find_job(tenant, job).await?;
         if entry.end.is_some() {
-            return Ok(JobStatus::from_entry(&entry));
+            // A finished job can still be accepted and released.
+            self.control.wait_for_read_barrier().await?;
+            return Ok(JobStatus::from_entry(&self.storage.find_job(tenant, job).await?));
         }
         let request = GetLiveStatus { job, includes_timeline: false, expedites_acceptance: false };
         // The barrier keeps the state from going back to one that another node has left.

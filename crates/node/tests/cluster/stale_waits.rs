@@ -41,3 +41,21 @@ async fn an_isolated_node_does_not_report_a_result_that_only_it_has() {
     let result = node.jobs.wait_for_report(TENANT, job).await.map(|report| report.outputs);
     assert!(matches!(result, Err(JobError::Unavailable(_))), "{result:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_isolated_node_gives_no_status_of_a_finished_job() {
+    let mut cluster = Cluster::start(5).await;
+    let lines =
+        [cluster.upload_module("toolbox").await, create_step("output", "toolbox", "sum 1", &[])];
+    let job = cluster.run_lines(&lines).await.status.job;
+    let follower =
+        if cluster.get_gateway().control().get_status().leader == Some(4) { 3 } else { 4 };
+    let node = &cluster.nodes[&follower];
+    node.control().wait_for_read_barrier().await.unwrap();
+    cluster.network.isolate_node(follower);
+    cluster.get_gateway().retention.release_job(TENANT, job).await.ok();
+    assert_eq!(cluster.get_gateway().control().is_job_released(TENANT, job), Ok(true));
+
+    let result = node.jobs.get_job_status(TENANT, job).await;
+    assert!(matches!(result, Err(JobError::Unavailable(_))), "{result:?}");
+}
