@@ -19,6 +19,7 @@ mod refunds;
 mod report;
 mod shared_steps;
 mod small_results;
+mod step_filters;
 mod steps;
 mod submission;
 mod supervisor;

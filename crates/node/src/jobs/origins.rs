@@ -3,6 +3,7 @@
 //! The step's record names one job as a hint. The same step may be in other jobs, with its inputs
 //! as literals or under other roots, so the others are searched if that job no longer serves.
 
+use super::step_filters::StepFilter;
 use super::{Jobs, StepScope};
 use crate::storage::Description;
 use crate::types::{JobError, JobSettings, list_needed_objects};
@@ -11,11 +12,16 @@ use hashfold_control::{EndState, JobEntry, Lookup};
 use hashfold_model::{Graph, Hash, JobId, Origin, StepIndex, StepRecord, TenantId};
 use hashfold_replication::LocateError;
 use hashfold_scheduler::mark_ancestors;
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
+use tokio::time::timeout;
 
 const PAGE_JOB_COUNT: usize = 1024;
 /// Each holds a decoded description in memory.
 const CONCURRENT_JOB_COUNT: usize = 4;
+/// Step filters take at most one part in this many of `graph_memory_bytes`.
+const FILTER_MEMORY_DIVISOR: u64 = 64;
+/// The search that builds the filters may be waiting for an unreachable description.
+const FILTER_BUILD_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A step in the description of a job.
 pub(super) struct Candidate {
@@ -112,6 +118,12 @@ impl Jobs {
                 break;
             }
             entries.retain(&is_searched);
+            let build_lock = self.step_filters.lock().get_build_lock(tenant);
+            let _build_guard = match entries.iter().any(|entry| self.lacks_filter(entry)) {
+                true => timeout(FILTER_BUILD_TIMEOUT, build_lock.lock()).await.ok(),
+                false => None,
+            };
+            entries.retain(|entry| self.step_filters.lock().may_have_step(entry.id, &computation));
             let inspect = |entry| async move { self.inspect_job(&entry, computation).await };
             let mut results = stream::iter(entries).map(inspect).buffered(CONCURRENT_JOB_COUNT);
             while let Some(result) = results.next().await {
@@ -127,6 +139,27 @@ impl Jobs {
         Err(first_error)
     }
 
+    /// Whether every unknown hash is searched in the job's description.
+    fn needs_filter(&self, entry: &JobEntry) -> bool {
+        may_lack_origins(entry)
+            && self.control.is_job_released(entry.spec.tenant, entry.id) == Ok(false)
+    }
+
+    fn lacks_filter(&self, entry: &JobEntry) -> bool {
+        !self.step_filters.lock().has_filter(entry.id) && self.needs_filter(entry)
+    }
+
+    fn cache_filter(&self, job: JobId, computations: &[Hash]) {
+        let max_bytes = self.options.graph_memory_bytes / FILTER_MEMORY_DIVISOR;
+        let is_needed = |job| {
+            self.control.get_job(job).ok().flatten().is_some_and(|entry| self.needs_filter(&entry))
+        };
+        self.run_in_place(computations.len(), || {
+            let filter = StepFilter::new(computations);
+            self.step_filters.lock().insert_filter(job, filter, max_bytes, is_needed);
+        });
+    }
+
     /// Returns `NotFound` if the job does not describe `computation`.
     async fn inspect_job(
         &self,
@@ -134,6 +167,9 @@ impl Jobs {
         computation: Hash,
     ) -> Result<Candidate, JobError> {
         let Description { graph, hashes } = self.storage.load_job_description(entry).await?;
+        if self.lacks_filter(entry) {
+            self.cache_filter(entry.id, &hashes);
+        }
         let step = hashes.iter().position(|hash| *hash == computation).ok_or(JobError::NotFound)?;
         let inputs: Vec<Hash> = self.run_in_place(graph.step_count(), || {
             let mut is_needed = vec![false; graph.step_count()];

@@ -2,6 +2,7 @@
 
 use super::bases::Bases;
 use super::late_acceptance::LateAcceptance;
+use super::step_filters::StepFilters;
 use super::submission::Preparation;
 use super::timeline::History;
 use crate::component::{Component, deref_to_services};
@@ -64,6 +65,7 @@ pub struct JobsParts {
     pub(super) prepared: Mutex<Map<JobId, (JobSpec, Preparation)>>,
     pub(super) admitted_step_counts: Mutex<Map<TenantId, u64>>,
     pub(super) bases: Mutex<Bases>,
+    pub(super) step_filters: Mutex<StepFilters>,
     pub(super) late_acceptances: Mutex<Map<JobId, LateAcceptance>>,
     /// The tenants for which this node runs a prefix.
     pub(crate) prefix_tenants: Mutex<Set<TenantId>>,
@@ -103,6 +105,7 @@ impl Jobs {
             prepared: Mutex::default(),
             admitted_step_counts: Mutex::default(),
             bases: Mutex::default(),
+            step_filters: Mutex::default(),
             late_acceptances: Mutex::default(),
             prefix_tenants: Mutex::default(),
             timeline_copies: Mutex::default(),

@@ -56,6 +56,36 @@ async fn cancelled_partitioned_job_pays_for_each_readable_output() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn unknown_hashes_read_the_description_of_a_cancelled_job_only_once() {
+    let (mut cluster, engines) = start_faulty_cluster(|_| {}).await;
+    set_refusal(&engines, |_| true);
+    let mut lines = vec![cluster.upload_module("toolbox").await];
+    lines.extend((0..100).map(|index| {
+        create_step(&format!("step-{index}"), "toolbox", &format!("echo {index:01000}"), &[])
+    }));
+    let graph = parse_graph(&lines);
+    let job = cluster.submit_graph(&graph, JobOptions::default()).await;
+    let gateway = cluster.get_gateway().clone();
+    gateway.jobs.cancel_job(TENANT, job).await.unwrap();
+    let assert_not_found = async |text: &str| {
+        let answer = gateway.jobs.evaluate_step(TENANT, Kind::Blob.hash_bytes(text.as_bytes()));
+        assert_eq!(answer.await.unwrap().status, AnswerStatus::NotFound);
+    };
+    assert_not_found("first").await;
+    for computation in graph.compute_hashes() {
+        gateway.jobs.describe_step(TENANT, computation).await.unwrap();
+    }
+
+    // With a node down, a further read either fails as `Unavailable` or restores the description.
+    let description = gateway.control().get_job(job).unwrap().unwrap().spec.description;
+    let hash = description.find_stored_hash().unwrap();
+    cluster.crash_node(4);
+    cluster.nodes.values().for_each(|node| node.store().remove_objects(&[hash]).unwrap());
+    assert_not_found("second").await;
+    assert_eq!(crate::deletion::count_copies(&cluster, &hash), 0);
+}
+
+#[tokio::test(start_paused = true)]
 async fn unexecuted_step_is_found_before_and_after_the_cancellation() {
     for configure in [partition_every_job as fn(&mut _), |_| {}] {
         let (mut cluster, engines) = start_faulty_cluster(configure).await;
