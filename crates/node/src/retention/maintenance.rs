@@ -29,6 +29,7 @@ impl Retention {
             self.tasks.spawn(self.clone().follow_removals(delay));
         }
         self.tasks.spawn(self.clone().maintain_tenants());
+        self.tasks.spawn(self.clone().follow_cancelled_jobs());
         self.start_sweeps();
         self.tasks.spawn(self.clone().advance_expiry_clock());
     }

@@ -22,6 +22,7 @@ mod roots;
 mod search;
 mod shares;
 mod sweep;
+mod unpaid_outputs;
 mod uploads;
 
 pub(crate) use guard::RemovalGuard;

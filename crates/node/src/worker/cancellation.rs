@@ -2,11 +2,18 @@
 
 use super::Worker;
 use crate::rpc::{ApplyCancellations, FlushReports};
-use hashfold_model::JobId;
+use hashfold_model::{Hash, JobId};
 use hashfold_scheduler::RunId;
 
 /// See `WorkerJob::unreported_steps`.
 pub(super) type ReportGuard = tokio::sync::OwnedRwLockReadGuard<()>;
+
+/// A value that this node has granted to a job's tenant before it reported the step.
+pub(crate) struct GrantedOutput {
+    /// Of the step's last reduction.
+    pub key: Hash,
+    pub hash: Hash,
+}
 
 impl Worker {
     pub(super) fn register_cancellation_handlers(&self) {
@@ -22,6 +29,22 @@ impl Worker {
             Some(entry) => !entry.is_cancel_requested,
             None => !self.has_job_ended(job),
         }
+    }
+
+    /// Call it once the writes of the grants have ended, also if they have failed.
+    pub(crate) fn add_granted_outputs(
+        &self,
+        job: JobId,
+        outputs: impl IntoIterator<Item = GrantedOutput>,
+    ) {
+        self.granted_outputs.lock().entry(job).or_default().extend(outputs);
+    }
+
+    pub(crate) fn take_outputs_of_ended_jobs(&self) -> Vec<(JobId, Vec<GrantedOutput>)> {
+        let mut jobs = Vec::from_iter(self.granted_outputs.lock().keys().copied());
+        jobs.retain(|job| self.has_job_ended(*job));
+        let mut outputs = self.granted_outputs.lock();
+        jobs.iter().filter_map(|job| outputs.remove_entry(job)).collect()
     }
 
     async fn flush_reports(self, FlushReports { job, run }: FlushReports) {

@@ -45,6 +45,7 @@ use crate::rpc::{
     RequestSteps, SignalLoad, StopSteps,
 };
 use crate::services::{Hold, Release, Services};
+pub(crate) use cancellation::GrantedOutput;
 pub(crate) use compilation::compute_compile_timeout;
 use execution::Continuation;
 use hashfold_model::{JobId, Map};
@@ -172,6 +173,8 @@ pub struct WorkerParts {
     compilations: compilation_queue::CompilationQueue,
     served_code: compilation::ServedCode,
     trees: tree_cache::TreeCache,
+    /// Until their jobs end.
+    granted_outputs: Mutex<Map<JobId, Vec<GrantedOutput>>>,
     reread_budget: Arc<Semaphore>,
     evaluations: single_flight::RunningEvaluations,
     await_registry: await_registry::AwaitRegistry,
@@ -241,6 +244,7 @@ impl Worker {
             compilations: Default::default(),
             served_code: Default::default(),
             trees: Default::default(),
+            granted_outputs: Default::default(),
             reread_budget: rereads::create_reread_budget(options),
             evaluations: Default::default(),
             await_registry: Default::default(),

@@ -1,6 +1,6 @@
 //! Records every finished execution (I6), and builds its report once the record is acknowledged.
 
-use super::cancellation::ReportGuard;
+use super::cancellation::{GrantedOutput, ReportGuard};
 use super::costs::{StepCosts, create_caller_cost};
 use super::deliveries::is_pushed;
 use super::execution::{Continuation, TailCall};
@@ -345,9 +345,18 @@ impl Worker {
             let grant = self.read_fencing_token(tenant, job).create_root_grant();
             let may_grant = confirmation
                 .clone()
-                .map(|is_confirmed| is_confirmed && self.may_grant_outputs(job));
-            let results =
-                self.replication.persist_objects_if(grant, locations, may_grant, barrier).await;
+                .map(|is_confirmed| is_confirmed && self.may_grant_outputs(job))
+                .shared();
+            let persisting =
+                self.replication.persist_objects_if(grant, locations, may_grant.clone(), barrier);
+            let results = persisting.await;
+            if may_grant.peek() == Some(&true) {
+                let outputs = indexes.iter().filter_map(|index| {
+                    let CompletedStep { key, finished, .. } = &steps[*index];
+                    Some(GrantedOutput { key: *key, hash: finished.outcome.get_value()?.hash })
+                });
+                self.add_granted_outputs(job, outputs);
+            }
             indexes
                 .into_iter()
                 .zip(results)

@@ -21,6 +21,7 @@ mod isolation;
 mod job_inputs;
 mod large_cluster;
 mod large_losses;
+mod late_grants;
 mod layers;
 mod limit_scope;
 mod limits;
