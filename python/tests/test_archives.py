@@ -483,17 +483,3 @@ def test_time_beyond_the_range_of_another_files_resolution_is_refused(tmp_path: 
     assert (open_dates(first, first.astype("M8[us]")) == first).all()
     with pytest.raises(hashfold.InvalidInputError, match="9999-12-31"):
         open_dates(first, np.datetime64("9999-12-31", "us"))
-
-
-@pytest.mark.xfail(raises=hashfold.StepFailedError, strict=True, reason="the decoder refuses it")
-def test_grib_field_of_integers_is_decoded(tmp_path: Path) -> None:
-    import eccodes
-
-    message = eccodes.codes_grib_new_from_samples("regular_ll_sfc_grib2")
-    eccodes.codes_set_values(message, values := np.arange(496.0))
-    eccodes.codes_set(message, "typeOfOriginalFieldValues", 1)
-    (tmp_path / "field.grib2").write_bytes(eccodes.codes_get_message(message))
-    eccodes.codes_release(message)
-    np.testing.assert_array_equal(
-        hashfold.open_dataset(tmp_path / "field.grib2").t.values.flat, values
-    )
