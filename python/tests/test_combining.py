@@ -316,3 +316,18 @@ def test_files_in_different_projections_are_refused(tmp_path: Path, file_count: 
     create_rotated_part(file_count - 1, 6.55).to_netcdf(tmp_path / f"{file_count - 1}.nc")
     with pytest.raises(hashfold.InvalidInputError, match=r"grid mapping .* other parameters"):
         hashfold.open_dataset(tmp_path / "*.nc")
+
+
+@pytest.mark.parametrize("longitudes", [(-162, 198), (180, -180), (np.float32(359.9), -0.1)])
+def test_projection_longitudes_are_compared_modulo_360(tmp_path: Path, longitudes: Any) -> None:
+    def create_rotated_part(day: int, longitude: float) -> xr.Dataset:
+        pole = {"grid_mapping_name": "rotated_latitude_longitude"}
+        part = create_part([day], pole=((), 0, pole | {"grid_north_pole_longitude": longitude}))
+        part.tas.attrs["grid_mapping"] = "pole"
+        return part
+
+    parts = [create_rotated_part(day, longitude) for day, longitude in enumerate(longitudes)]
+    assert open_parts(tmp_path, *parts).sizes["time"] == 2
+    create_rotated_part(2, longitudes[0] + 180).to_netcdf(tmp_path / "2.nc")
+    with pytest.raises(hashfold.InvalidInputError, match=r"grid mapping .* other parameters"):
+        hashfold.open_dataset(tmp_path / "*.nc")

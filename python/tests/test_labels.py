@@ -183,5 +183,6 @@ def test_projection_that_is_only_a_coordinate_is_compared(tmp_path: Path, method
 
     write_tile("west", 9)
     write_tile("center", 9)
+    write_tile("equivalent", 9 - 360)
     with pytest.raises(hashfold.InvalidInputError, match="grid mapping 'crs'"):
         write_tile("east", 15)

@@ -129,12 +129,24 @@ def check_attributes(parts: Sequence[Part]) -> None:
                     )
 
 
+def is_same_parameter(name: str, first: NDArray[Any], second: NDArray[Any]) -> bool:
+    """Compares a numeric attribute of grid mappings. Longitudes and azimuths are modulo 360."""
+    if first.shape != second.shape:
+        return False
+    first, second = first.astype(float), second.astype(float)
+    # The tolerance is relative to the larger angle, which has the larger rounding error.
+    if "longitude" in name or "azimuth" in name:
+        first, second = sorted((first, second), key=lambda angles: np.abs(angles).sum())
+        first = first + 360 * np.nan_to_num(np.round((second - first) / 360))
+    return np.allclose(first, second, LABEL_TOLERANCE, equal_nan=True)
+
+
 def has_same_projection(stored: Mapping[Any, Any], new: Mapping[Any, Any]) -> bool:
     """Compares the attributes of grid mappings. Free text varies with the program that wrote it."""
     pairs = {key: (np.ravel(stored[key]), np.ravel(new[key])) for key in stored.keys() & new.keys()}
     return np.array_equal(*pairs.get("grid_mapping_name", ("", ""))) and all(
-        first.shape == second.shape and np.allclose(first, second, LABEL_TOLERANCE, equal_nan=True)
-        for first, second in pairs.values()
+        is_same_parameter(str(key), first, second)
+        for key, (first, second) in pairs.items()
         if first.dtype.kind in "iuf" and second.dtype.kind in "iuf"
     )
 
