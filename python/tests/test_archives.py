@@ -473,6 +473,68 @@ def test_references_to_netcdf_3_keep_all_missing_values(
     np.testing.assert_array_equal(actual, [280] + [np.nan] * (length - 1))
 
 
+def assert_inlined_values_match_file(
+    path: Path, dtype: str, fill_value: Any, missing_value: Any, has_referenced_variable: bool
+) -> None:
+    """`path` becomes a NetCDF-3 file if its suffix is `.nc3`, and a NetCDF-4 file otherwise."""
+    import kerchunk.hdf
+    import kerchunk.netCDF3
+    import netCDF4
+
+    is_classic = path.suffix == ".nc3"
+    with netCDF4.Dataset(path, "w", format="NETCDF3_CLASSIC" if is_classic else "NETCDF4") as file:
+        file.createDimension("year", 5)
+        variable = file.createVariable("tas", dtype, ("year",), fill_value=fill_value)
+        if missing_value is not None:
+            variable.missing_value = np.array(missing_value, dtype)
+        variable[:4] = [280, -1, -2, netCDF4.default_fillvals[dtype]]
+        if has_referenced_variable:
+            file.createDimension("x", 1000)
+            file.createVariable("area", "f4", ("x",))[:] = 1
+    translator = kerchunk.netCDF3.NetCDF3ToZarr if is_classic else kerchunk.hdf.SingleHdf5ToZarr
+    references = translator(str(path)).translate()
+    assert isinstance(references["refs"]["tas/0"], str)
+    path.with_suffix(".json").write_text(json.dumps(references))
+    actual = hashfold.open_dataset(path.with_suffix(".json")).tas.values
+    np.testing.assert_array_equal(actual, hashfold.open_dataset(path).tas.values)
+
+
+@pytest.mark.parametrize("name", ["tas.nc3", "tas.nc4"])
+@pytest.mark.parametrize(
+    ("dtype", "fill_value", "missing_value"),
+    [
+        *(("f4", fill, missing) for fill in (None, -1, np.nan) for missing in (None, -2, np.nan)),
+        *(("i2", fill, missing) for fill in (None, -1) for missing in (None, -2)),
+    ],
+)
+def test_inlined_values_have_the_markers_of_the_referenced_file(
+    tmp_path: Path, name: str, dtype: str, fill_value: Any, missing_value: Any
+) -> None:
+    assert_inlined_values_match_file(tmp_path / name, dtype, fill_value, missing_value, True)
+
+
+OMITTED_MARKER = pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="the references hold only one marker"
+)
+
+
+@pytest.mark.parametrize(
+    ("dtype", "fill_value", "missing_value"),
+    [
+        ("f4", None, -2),
+        ("f4", None, np.nan),
+        ("i2", -1, None),
+        pytest.param("i2", None, -2, marks=OMITTED_MARKER),
+        pytest.param("f4", -1, -2, marks=OMITTED_MARKER),
+        pytest.param("f4", -1, None, marks=OMITTED_MARKER),
+    ],
+)
+def test_references_that_name_no_file_keep_their_markers(
+    tmp_path: Path, dtype: str, fill_value: Any, missing_value: Any
+) -> None:
+    assert_inlined_values_match_file(tmp_path / "tas.nc3", dtype, fill_value, missing_value, False)
+
+
 def test_time_beyond_the_range_of_another_files_resolution_is_refused(tmp_path: Path) -> None:
     def open_dates(*dates: Any) -> Any:
         for index, date in enumerate(dates):

@@ -2,11 +2,10 @@
 
 import base64
 import json
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
-import numpy as np
 import xarray as xr
 from fsspec.implementations import reference
 
@@ -49,6 +48,11 @@ def read_classic_attributes(file: StoredFile) -> dict[Any, Any]:
         return {name: item.attrs for name, item in container.dataset.variables.items()}
 
 
+def find_first_url(entries: Iterable[Any]) -> str | None:
+    """Returns `None` if all of the references in `entries` are inlined."""
+    return next((entry[0] for entry in entries if isinstance(entry, list | tuple)), None)
+
+
 class ReferenceFileSystem(NodeFileSystem):
     """All files have the same `version`, which is the hash of the references."""
 
@@ -66,6 +70,7 @@ class ReferenceFileSystem(NodeFileSystem):
             json.loads(contents), fs=LOCAL_FILE_SYSTEM, skip_instance_cache=True
         )
         self._references = {f"{ROOT_PATH}/{key}": item for key, item in expander.references.items()}
+        self._first_url = find_first_url(self._references.values())
         self._directories: dict[str, dict[str, None]] = {}
         for path in self._references:
             while (parts := path.rpartition("/"))[0]:
@@ -86,10 +91,9 @@ class ReferenceFileSystem(NodeFileSystem):
 
     def has_netcdf_target(self) -> bool:
         """Judges by the first original file. References that name none are taken for NetCDF."""
-        urls = (item[0] for item in self._references.values() if isinstance(item, list | tuple))
-        if (url := next(urls, None)) is None:
+        if self._first_url is None:
             return True
-        header = read_version(self._find_target(url), 0, len(HDF5_SIGNATURE))
+        header = read_version(self._find_target(self._first_url), 0, len(HDF5_SIGNATURE))
         return header.startswith((b"CDF", HDF5_SIGNATURE))
 
     def restore_markers(self, path: str, variable: xr.Variable) -> None:
@@ -97,15 +101,18 @@ class ReferenceFileSystem(NodeFileSystem):
         if "_FillValue" not in variable.attrs or "missing_value" in variable.attrs:
             return
         entries = (self._references.get(f"{path}/{key}") for key in self._directories.get(path, ()))
-        urls = (item[0] for item in entries if isinstance(item, list | tuple))
+        array_url = find_first_url(entries)
         original: Mapping[Any, Any] = {}
-        if (url := next(urls, None)) is not None:
+        is_original_known = False
+        # Inlined values name no file, but another array's file usually has the same variable.
+        if (url := array_url or self._first_url) is not None:
             if url not in self._classic_attributes:
                 self._classic_attributes[url] = read_classic_attributes(self._find_target(url))
-            original = self._classic_attributes[url].get(path.rpartition("/")[2], {})
-        # Included values name no file, but the default fill value of floats is never data.
-        is_float_marker = variable.dtype.kind == "f" and np.isfinite(variable.attrs["_FillValue"])
-        if "missing_value" in original or (url is None and is_float_marker):
+            attributes, name = self._classic_attributes[url], path.rpartition("/")[2]
+            original = attributes.get(name, {})
+            is_original_known = bool(array_url) or not attributes or name in attributes
+        # Without the original attributes, the default fill value of floats is taken as missing.
+        if "missing_value" in original or (not is_original_known and variable.dtype.kind == "f"):
             variable.attrs["missing_value"] = variable.attrs.pop("_FillValue")
             variable.attrs |= {key: original[key] for key in ("_FillValue",) if key in original}
 
