@@ -26,7 +26,7 @@ const MAX_PULLED_BYTES: u64 = 1 << 20;
 /// An execution that still misses an object after this many fetches should run elsewhere.
 const MAX_FETCH_COUNT: u32 = 1000;
 /// The tasks and the queue's entry of a step that awaits.
-const SUSPENDED_STEP_BYTES: u64 = 16 << 10;
+const SUSPENDED_STEP_BYTES: u64 = 24 << 10;
 /// What such a step keeps for each argument, object and outcome that it knows.
 const SUSPENDED_ENTRY_BYTES: u64 = 128;
 /// A thunk's entries in the store and in the request.
