@@ -28,6 +28,7 @@ impl Jobs {
         let (graph, _memory) = self.storage.decode_description(tenant, &description)?;
         let Description { graph, hashes } = self.storage.hash_description(graph).await;
         let shared_jobs = self.storage.load_shared_jobs(tenant).await?;
+        shared_jobs.iter().try_for_each(|job| job.check_steps(&hashes))?;
         let mut payments = Payments::new(self, tenant);
         let mut paid_sizes = Vec::with_capacity(hashes.len());
         for keys in hashes.chunks(RECORD_BATCH_SIZE) {

@@ -171,6 +171,13 @@ impl Retention {
             borrowed.extend(missing.iter().map(|hash| (*hash, DeletionStatus::UsedByJob(job))));
             self.copy_grants(guard, owner_guard, &roots, &missing).await?;
         }
+        for shared_job in shared_jobs.iter().filter(|_| !is_evaluation) {
+            // An input that was not found may be the result of an undecided step.
+            match inputs.is_empty() {
+                true => self.run_in_place(hashes.len(), || shared_job.check_steps(&hashes))?,
+                false => shared_job.check_completeness()?,
+            }
+        }
         let has_step = |job: &Arc<SharedJob>| hashes.iter().any(|hash| job.steps.contains(hash));
         Ok(self.run_in_place(hashes.len(), || shared_jobs.iter().any(has_step)))
     }

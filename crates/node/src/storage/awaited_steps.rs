@@ -17,15 +17,19 @@ pub(crate) struct UsedKeys {
     pub keys: Set<Hash>,
 }
 
+pub(super) fn create_unreachable_record_error() -> JobError {
+    JobError::Unavailable("a record of a shared job's step is unreachable".into())
+}
+
 impl Storage {
     /// Adds the steps of `graph` that one of `steps` has awaited or tail-called, and their demands.
-    /// After an error, `steps` has those that the reachable records show.
+    /// Returns the others that an unreachable record may show to be among them.
     pub(super) async fn add_awaited_steps(
         &self,
         graph: &Graph,
         hashes: &[Hash],
         steps: &mut Set<Hash>,
-    ) -> Result<(), JobError> {
+    ) -> Set<Hash> {
         let (roots, candidates): (Vec<StepIndex>, Vec<_>) = self.run_in_place(hashes.len(), || {
             let mut is_named = Vec::from_iter(hashes.iter().map(|hash| steps.contains(hash)));
             mark_ancestors(graph, &mut is_named);
@@ -33,13 +37,14 @@ impl Storage {
             named.partition(|step| steps.contains(&hashes[*step as usize]))
         });
         if candidates.is_empty() {
-            return Ok(());
+            return Set::default();
         }
         let (UsedKeys { values, keys }, result) = self.find_used_keys(graph, hashes, &roots).await;
         let resolve_step = |step| resolve_step_key(graph, hashes, &values, step);
         let is_used =
             |key: Hash| keys.contains(&key) || keys.contains(&rules::compute_tail_call_key(&key));
         self.run_in_place(candidates.len(), || {
+            let mut undecided_steps = Set::default();
             for step in candidates {
                 // A selection is free, so no cost names it.
                 let is_selection = !matches!(graph.get_operation(step), Operation::Apply(_));
@@ -47,10 +52,12 @@ impl Storage {
                     && (is_selection || resolve_step(step).is_some_and(is_used))
                 {
                     steps.insert(hashes[step as usize]);
+                } else if result.is_err() {
+                    undecided_steps.insert(hashes[step as usize]);
                 }
             }
-        });
-        result
+            undecided_steps
+        })
     }
 
     /// Follows the recorded costs from the finished steps `roots`. After an error, some keys may be missing.
@@ -95,8 +102,7 @@ impl Storage {
             let records = self.replication.search_step_records(keys).await;
             for (key, (record, status)) in keys.iter().zip(records) {
                 if !visit(*key, record.unwrap_or_default()) && status.is_err() {
-                    let message = "a record of a shared job's step is unreachable";
-                    result = Err(JobError::Unavailable(message.into()));
+                    result = Err(create_unreachable_record_error());
                 }
             }
         }

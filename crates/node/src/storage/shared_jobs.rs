@@ -1,5 +1,6 @@
 //! Loads the jobs that are shared with a tenant, and caches what they contain.
 
+use super::awaited_steps::create_unreachable_record_error;
 use super::{Description, Storage};
 use crate::types::{JobError, list_outputs};
 use hashfold_control::{Command, ControlError, JobEntry, Rejection, Share, ShareCommand, Shares};
@@ -12,6 +13,8 @@ pub(crate) struct SharedJob {
     pub entry: JobEntry,
     /// The outputs that have a result, and the steps that they demanded or awaited.
     pub steps: Set<Hash>,
+    /// Further steps that may have been awaited, since a record was unreachable.
+    undecided_steps: Set<Hash>,
     pub objects: tokio::sync::Mutex<SharedObjects>,
 }
 
@@ -36,6 +39,19 @@ impl SharedObjects {
 impl SharedJob {
     pub fn get_owner(&self) -> TenantId {
         self.entry.spec.tenant
+    }
+
+    /// Fails if the job may share further steps, and their results.
+    pub fn check_completeness(&self) -> Result<(), JobError> {
+        self.undecided_steps.is_empty().then_some(()).ok_or_else(create_unreachable_record_error)
+    }
+
+    /// Fails if it is unknown whether the job shares one of `computations`.
+    pub fn check_steps(&self, computations: &[Hash]) -> Result<(), JobError> {
+        self.check_completeness().or_else(|error| {
+            let is_undecided = computations.iter().any(|hash| self.undecided_steps.contains(hash));
+            if is_undecided { Err(error) } else { Ok(()) }
+        })
     }
 }
 
@@ -105,13 +121,22 @@ impl Storage {
         &self,
         recipient: TenantId,
     ) -> Result<Vec<Arc<SharedJob>>, JobError> {
-        let (jobs, result) = self.load_reachable_shared_jobs(recipient).await;
+        let (jobs, result) = self.try_load_shared_jobs(recipient).await;
         result.map(|()| jobs)
     }
 
-    /// The jobs of [`Self::load_shared_jobs`] that can be loaded now, and an error if there are others.
+    /// The jobs of [`Self::load_shared_jobs`] that can be loaded now, and an error if more may be shared.
     /// A share needs no consent, so it must not block a request that does not depend on it.
     pub(crate) async fn load_reachable_shared_jobs(
+        &self,
+        recipient: TenantId,
+    ) -> (Vec<Arc<SharedJob>>, Result<(), JobError>) {
+        let (jobs, result) = self.try_load_shared_jobs(recipient).await;
+        let result = result.and(jobs.iter().try_for_each(|job| job.check_completeness()));
+        (jobs, result)
+    }
+
+    async fn try_load_shared_jobs(
         &self,
         recipient: TenantId,
     ) -> (Vec<Arc<SharedJob>>, Result<(), JobError>) {
@@ -125,10 +150,7 @@ impl Storage {
             match cached {
                 Some(job) => jobs.push(job),
                 None => match self.load_shared_job(entry).await {
-                    Ok((job, completeness)) => {
-                        jobs.push(job);
-                        result = result.and(completeness);
-                    }
+                    Ok(job) => jobs.push(job),
                     Err(JobError::Lost(_) | JobError::Released(_)) => {}
                     Err(error) => result = Err(error),
                 },
@@ -137,11 +159,8 @@ impl Storage {
         (jobs, result)
     }
 
-    /// The inner result is an error if the job may lack awaited steps. It is then not cached.
-    async fn load_shared_job(
-        &self,
-        entry: JobEntry,
-    ) -> Result<(Arc<SharedJob>, Result<(), JobError>), JobError> {
+    /// A job with undecided steps is not cached.
+    async fn load_shared_job(&self, entry: JobEntry) -> Result<Arc<SharedJob>, JobError> {
         let Description { graph, hashes } = self.load_job_description(&entry).await?;
         let answers = self.load_stored_report(&entry).await?.outputs;
         let mut steps = self.run_in_place(hashes.len(), || {
@@ -160,12 +179,13 @@ impl Storage {
             }
             steps
         });
-        let completeness = self.add_awaited_steps(&graph, &hashes, &mut steps).await;
-        let mut job = Arc::new(SharedJob { entry, steps, objects: Default::default() });
-        if completeness.is_ok() {
+        let undecided_steps = self.add_awaited_steps(&graph, &hashes, &mut steps).await;
+        let mut job =
+            Arc::new(SharedJob { entry, steps, undecided_steps, objects: Default::default() });
+        if job.undecided_steps.is_empty() {
             job = self.shared_jobs.lock().entry(job.entry.id).or_insert(job).clone();
         }
-        Ok((job, completeness))
+        Ok(job)
     }
 
     pub(crate) fn evict_unshared_jobs(&self) {

@@ -67,6 +67,24 @@ async fn awaited_steps_are_shared_and_unused_thunks_are_not() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn unused_thunk_of_a_shared_job_blocks_only_the_graphs_that_name_it() {
+    let mut cluster = Cluster::start(7).await;
+    let lines = [
+        cluster.upload_module("toolbox").await,
+        create_step("unused", "toolbox", "sum 1", &[]),
+        json!({"name": "output", "procedure": "toolbox", "args": ["echo"], "thunks": ["unused"]}),
+    ];
+    share_lines(&cluster, Vec::new(), &lines).await;
+    (4..7).for_each(|node| cluster.crash_node(node));
+    sleep(Duration::from_secs(5)).await;
+    cluster.run_checked(&[lines[0].clone(), create_step("other", "toolbox", "sum 2", &[])]).await;
+
+    let (jobs, description) = (&cluster.get_gateway().jobs, parse_graph(&lines[..2]).encode());
+    let submission = jobs.submit_job(TENANT, JobId([201; 16]), description.into(), <_>::default());
+    assert!(matches!(submission.await, Err(JobError::Unavailable(_))));
+}
+
+#[tokio::test(start_paused = true)]
 async fn paid_descendant_does_not_keep_an_unshared_step_free() {
     for configure in [partition_every_job as fn(&mut _), |_| {}] {
         let mut cluster = Cluster::start_with_options(5, configure).await;
