@@ -65,3 +65,16 @@ fail; and churn and single cut links in clusters of over 128 nodes.
 Each was seen at most once, or found by reading.
 
 - A load with lazy graphs that was stopped early reported five unfinished jobs and two undercharges. Neither was examined.
+
+## From the independent tests of `52d16f94` and of its fixes
+
+- Three awaits that share a trivial input took 4.5 to 5.9 s instead of 2.4 to 3.2 s, on a loaded machine. A waiter waits for the other await's whole evaluation, or 5 s, and not only for that input.
+- After an acknowledged loss, the first two restarts still read key lists, with 132 and 168 requests.
+- An old copy of one record table's log, beside current other files, gave `not_found` and a second charge while two other nodes were down.
+- A worker that missed a cancellation removes its unpaid outputs only when it catches up. If it stops first, they stay readable until the sweep.
+- A stopped, drained node causes reports of under-replication for at least 25 s. With two nodes down and a third damaged, three to five repairs stayed pending.
+- After an upgrade with an unacknowledged loss, some deleted objects answer `lost`. If three drained nodes of `c489607` stay down after the upgrade, backups stall and misses are `unavailable`.
+- By reading, a reboot before a bucket restore has founded its cluster invalidates the permit, so that the repeated command waits indefinitely. A local `cluster restore` may ignore removed nodes' copies.
+- `--take-over` on a node that is no founder exits with a misleading error about an earlier restore.
+- `awaits_do_not_wait_for_a_node_that_is_marked_down` allows 20 s for 10 jobs of depth 12. The script that it replaced allowed 15 s for 30 jobs of depth 20.
+  `awaited_steps_are_shared_and_unused_thunks_are_not` omits its script's `receipt`.
