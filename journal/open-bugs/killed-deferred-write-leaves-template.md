@@ -14,5 +14,5 @@ must be the template for that writer, and the earlier output for a reader. Both 
 | Let the next reader or writer restore the backup | The same, at any later time. |
 | Keep the earlier chunks under the template's metadata | Readers would get earlier values under new labels. |
 
-`open_dataset` recognizes a NetCDF template by the file's size and time, so it also reads one to which `mode="a"` has added a variable. Refusing that write would prevent filling
-the template, and only reading the variables could tell the two apart. The expected failure is `test_netcdf_template_of_a_crashed_program_is_refused_after_a_new_variable`.
+A template of a new output, group or Zarr variable replaces nothing, so it has no backup and no record. After such a crash, `open_dataset` reads it as it reads one that was
+written on purpose, with missing values or a warning about absent chunks.

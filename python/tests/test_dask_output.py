@@ -327,6 +327,17 @@ def test_deferred_tree_is_stored(lazy: xr.Dataset, tmp_path: Path, engine: Any) 
     xr.testing.assert_equal(xr.load_datatree(path), expected)
 
 
+@pytest.mark.parametrize("engine", ["netcdf4", "h5netcdf", "scipy"])
+def test_netcdf_template_is_a_complete_file(lazy: xr.Dataset, tmp_path: Path, engine: Any) -> None:
+    mixed = create_mixed_dataset(lazy).drop_vars(["time", "x"])
+    write = mixed.to_netcdf(path := tmp_path / "output", engine=engine, compute=False)
+    template = hashfold.open_dataset(path).compute()
+    np.testing.assert_array_equal(template.tas, SERIES.tas + 1)
+    assert template.pr.shape == SERIES.pr.shape
+    write.compute()
+    xr.testing.assert_equal(xr.load_dataset(path), (SERIES + 1).drop_vars(["time", "x"]))
+
+
 def test_failed_deferred_write_keeps_a_relative_link_on_another_file_system(
     lazy: xr.Dataset, tmp_path: Path
 ) -> None:
@@ -457,6 +468,38 @@ def test_failed_region_keeps_exactly_a_later_write_to_its_chunk(
     with pytest.raises(ZeroDivisionError):
         write.compute()
     xr.testing.assert_equal(load_store(path), SERIES + SERIES.time.isin(SERIES.time[later_steps]))
+
+
+@pytest.mark.usefixtures("scheduler")
+@pytest.mark.parametrize("zarr_format", [2, 3])
+@pytest.mark.parametrize("is_template", [False, True])
+@pytest.mark.parametrize(
+    ("later_steps", "offset", "has_conflict"),
+    [(slice(1, 3), 7, True), (slice(2, 4), 7, True), (slice(3, 5), 7, False), (slice(3), 1, False)],
+    ids=["same region", "overlap", "other region", "same values"],
+)
+def test_deferred_region_is_refused_after_a_write_to_its_part_of_a_shared_chunk(
+    lazy: xr.Dataset,
+    tmp_path: Path,
+    zarr_format: int,
+    is_template: bool,
+    later_steps: slice,
+    offset: int,
+    has_conflict: bool,
+) -> None:
+    options: Any = {"zarr_format": zarr_format, "compute": not is_template}
+    SERIES.chunk().to_zarr(path := tmp_path / "output", **options)
+    expected = load_store(path)
+    mixed = (lazy + 1).assign(pr=SERIES.pr.chunk() + 1).isel(time=slice(1, 3))
+    write = mixed.to_zarr(path, region="auto", compute=False, safe_chunks=False)
+    (SERIES + offset).isel(time=later_steps).to_zarr(path, region="auto")
+    with pytest.raises(hashfold.ConcurrentWriteError) if has_conflict else contextlib.nullcontext():
+        write.compute()
+    for name in ("tas",) if has_conflict else ("tas", "pr"):
+        expected[name][1:3] = SERIES[name][1:3] + 1
+    for name in ("tas", "pr"):
+        expected[name][later_steps] = SERIES[name][later_steps] + offset
+    xr.testing.assert_equal(load_store(path), expected)
 
 
 def test_second_computation_changes_nothing_during_the_commit_of_the_first(
@@ -780,14 +823,103 @@ def test_missing_values_replace_the_template_of_a_crashed_program(
     assert not load_backups(tmp_path)
 
 
-@pytest.mark.xfail(
-    raises=pytest.fail.Exception, strict=True, reason="any change of the file counts as filling it"
+@pytest.mark.parametrize(
+    ("call", "options"),
+    [
+        ("data.to_netcdf(path", {}),
+        ("data.to_netcdf(path, mode='a'", {}),
+        ("data.to_netcdf(path, unlimited_dims='x'", {"engine": "h5netcdf"}),
+        ("data.to_netcdf(path", {"engine": "scipy"}),
+        ("data.to_netcdf(path", {"format": "NETCDF3_CLASSIC"}),
+        ("data.pr.rename(None).to_netcdf(path, group='night'", {}),
+        ("xarray.DataTree.from_dict({'night/early': data}).to_netcdf(path", {}),
+    ],
+    ids=["file", "update", "h5netcdf", "scipy", "classic", "array in a group", "tree"],
 )
 def test_netcdf_template_of_a_crashed_program_is_refused_after_a_new_variable(
-    tmp_path: Path,
+    lazy: xr.Dataset, tmp_path: Path, call: str, options: dict[str, Any]
 ) -> None:
     path = write_earlier_output(tmp_path, "to_netcdf")
-    run_crashing_program(path, "data.to_netcdf(path, compute=False)", "kill_program()")
-    EARLIER.tas.rename("other").to_netcdf(path, mode="a")
-    with pytest.raises(hashfold.InvalidInputError):
+    run_crashing_program(path, f"{call}, compute=False, **{options})", "kill_program()")
+    results = lazy[["tas"]].drop_vars(["time", "x"]).rename(x="y")
+    mixed = results.assign(copy=results.tas.compute().chunk())
+
+    def add_attribute() -> None:
+        with netCDF4.Dataset(path, "a") as file:
+            file.title = "output"
+
+    changes: list[Any] = [
+        lambda: EARLIER.tas.rename("other").to_netcdf(path, mode="a", **options),
+        lambda: results.rename(tas="result").to_netcdf(path, mode="a", **options),
+        lambda: (
+            mixed.rename(tas="mixed").to_netcdf(path, mode="a", compute=False, **options).compute()
+        ),
+        add_attribute,
+    ]
+    for change_file in changes:
+        change_file()
+        with pytest.raises(hashfold.InvalidInputError, match="What it replaced is in"):
+            hashfold.open_dataset(path)
+    [backup] = load_backups(tmp_path)
+    xr.testing.assert_equal(backup, EARLIER)
+
+
+@pytest.mark.parametrize("file_format", ["NETCDF4", "NETCDF3_CLASSIC"])
+@pytest.mark.parametrize("mode", ["w", "a"])
+@pytest.mark.parametrize(
+    "remedy", ["fill", "write", "deferred write", "template", "other file", "move back"]
+)
+def test_netcdf_template_of_a_crashed_program_opens_after_each_remedy(
+    tmp_path: Path, file_format: Any, mode: Any, remedy: str
+) -> None:
+    for name in ("input", "output"):
+        EARLIER.to_netcdf(path := tmp_path / name, format=file_format)
+    options: Any = {"mode": mode, "format": file_format}
+    call = f"data.to_netcdf(path, compute=False, **{options})"
+    run_crashing_program(path, call, "kill_program()")
+    # The values of `pr` are those that it has in the template.
+    expected = (EARLIER + 1).assign(pr=EARLIER.pr * (np.nan if mode == "w" else 1))
+    mixed = (hashfold.open_dataset(tmp_path / "input") + 1).assign(pr=expected.pr.chunk())
+    if remedy == "fill":
+        with netCDF4.Dataset(path, "a") as file:
+            file["pr"][:] = 2
+        expected = EARLIER + 1
+    elif remedy == "write":
+        mixed.to_netcdf(path, **options)
+    elif remedy == "deferred write":
+        mixed.to_netcdf(path, compute=False, **options).compute()
+    elif remedy == "template":
+        run_crashing_program(path, call)
+    elif remedy == "other file":
+        (expected := EARLIER[["tas"]]).to_netcdf(path)
+    else:
+        next(tmp_path.glob(".hashfold-earlier-*/0/new")).replace(path)
+        expected = EARLIER
+    xr.testing.assert_equal(hashfold.open_dataset(path).compute(), expected)
+    if remedy == "deferred write":
+        assert not load_backups(tmp_path)
+
+
+def test_append_of_a_crashed_program_is_refused_until_it_is_filled(tmp_path: Path) -> None:
+    EARLIER.to_zarr(path := tmp_path / "output", encoding={"pr": {"chunks": 2}})
+    call = "write = data.to_zarr(path, append_dim='x', compute=False)"
+    run_crashing_program(path, call, "kill_watchdog(); kill_program()")
+    with pytest.raises(hashfold.InvalidInputError, match="What it replaced is in"):
         hashfold.open_dataset(path)
+    (EARLIER[["pr"]] + 1).to_zarr(path, region={"x": slice(4, 8)})
+    expected = xr.concat([EARLIER, EARLIER + 1], "x")
+    xr.testing.assert_equal(hashfold.open_dataset(path).compute(), expected)
+    assert not list(tmp_path.glob(".hashfold-earlier-*"))
+
+
+@pytest.mark.parametrize(
+    ("method", "group"), [("to_netcdf", None), ("to_zarr", None), ("to_zarr", "night")]
+)
+def test_template_of_a_crashed_program_is_not_stored(
+    tmp_path: Path, method: str, group: str | None
+) -> None:
+    getattr(EARLIER, method)(path := tmp_path / "output", group=group)
+    call = f"data.{method}(path, mode='w', group={group!r}, compute=False)"
+    run_crashing_program(path, call, "kill_program()")
+    with pytest.raises(hashfold.InvalidInputError, match="What it replaced is in"):
+        hashfold.store_dataset(path)

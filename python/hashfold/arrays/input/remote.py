@@ -36,6 +36,7 @@ from hashfold.arrays.input.versions import (
     read_version,
     select_final_files,
 )
+from hashfold.arrays.output.retained_outputs import check_templates
 from hashfold.arrays.planning.collector import pause_collector
 from hashfold.client import Client, get_default_client
 from hashfold.errors import ForbiddenError, InvalidInputError
@@ -231,12 +232,17 @@ def store_dataset(
     stores below their common directory, so its hash does not depend on where they were.
     """
     matches, client = expand_paths(paths, storage_options), get_default_client()
+    local_matches = [item for item in matches if isinstance(item.file_system, LocalFileSystem)]
+    check_templates(
+        [item.path for item in local_matches if item.file],
+        [item.path for item in local_matches if not item.file],
+        includes_subgroups=True,
+    )
     sidecars = collect_sidecars(match.file for match in matches if match.file)
     root = posixpath.commonpath([posixpath.dirname(normalize_path(item.path)) for item in matches])
     files = list_matched_files(matches, root)
     files |= {posixpath.relpath(normalize_path(path), root): x for path, x in sidecars.items()}
     hashes = upload_local_files([file for file in files.values() if not file.file_system], client)
-    local_matches = [item for item in matches if isinstance(item.file_system, LocalFileSystem)]
     # A directory that was replaced during its listing may have files that the listing lacks.
     for name, file in list_matched_files(local_matches, root).items():
         if name not in files:

@@ -12,6 +12,7 @@ from typing import Any
 
 import pandas as pd
 import xarray as xr
+from numpy.typing import NDArray
 from zarr.abc.store import Store
 
 from hashfold.arrays.output.groups import TIME_KEYS, open_zarr_group
@@ -22,13 +23,16 @@ from hashfold.errors import ConcurrentWriteError
 RECORD_NAME = "targets.json"
 
 
+def encode_values(values: NDArray[Any]) -> bytes:
+    return repr(values.tolist()).encode() if values.dtype.kind in "OT" else values.tobytes()
+
+
 def hash_labels(labels: xr.Variable) -> str | None:
     """`None` if they are all missing, since another write may yet fill them."""
     if pd.isnull(values := labels.to_numpy()).all():
         return None
-    contents = repr(values.tolist()).encode() if values.dtype.kind in "OT" else values.tobytes()
     units = [labels.attrs.get(key) for key in TIME_KEYS]
-    return hashlib.sha256(repr(units).encode() + contents).hexdigest()
+    return hashlib.sha256(repr(units).encode() + encode_values(values)).hexdigest()
 
 
 def read_label_hashes(store: Store, regions: Mapping[str, Region]) -> dict[str, str | None]:
@@ -66,6 +70,12 @@ class DeferredTargets:
         self._root, self._record_path, self._regions = root, directory / RECORD_NAME, regions
         # The arrays that the template has created, and so its withdrawal removes.
         self._created_paths: Collection[str] = ()
+        # By key. Other regions may change the rest of these chunks.
+        self._partial_chunks = {
+            key: (region, selection)
+            for region in regions.values()
+            for key, selection in region.select_partial_chunks().items()
+        }
 
     def record_template(self, store: Store, is_created: Callable[[str], bool]) -> None:
         """Call it under the lock of the template's commit."""
@@ -76,6 +86,9 @@ class DeferredTargets:
             "inodes": {path: read_inode(self._root / path) for path in self._regions},
             "labels": read_label_hashes(store, self._regions),
             "chunks": {key: item for key in keys if (item := read_chunk_version(self._root / key))},
+            "partial_chunks": {
+                key: self._hash_partial_chunk(key, self._root) for key in self._partial_chunks
+            },
         }
         self._record_path.write_text(json.dumps(record))
 
@@ -92,12 +105,22 @@ class DeferredTargets:
                 raise self._create_error("changed the coordinate", path)
 
     def check_chunks(self, staged_root: Path, keys: Iterable[str]) -> None:
-        """`keys` are the chunks that the commit replaces without having read them."""
-        versions = self._read_record()["chunks"]
+        """`keys` are the chunks that the commit replaces."""
+        record = self._read_record()
         for key in keys:
-            is_changed = [*read_chunk_version(path := self._root / key)] != versions.get(key, [])
-            if is_changed and read_contents(path) != read_contents(staged_root / key):
+            if [*read_chunk_version(path := self._root / key)] == record["chunks"].get(key, []):
+                continue
+            if key in self._partial_chunks:
+                hashes = record["partial_chunks"][key], self._hash_partial_chunk(key, staged_root)
+                has_conflict = self._hash_partial_chunk(key, self._root) not in hashes
+            else:
+                has_conflict = read_contents(path) != read_contents(staged_root / key)
+            if has_conflict:
                 raise self._create_error("changed", key)
+
+    def _hash_partial_chunk(self, key: str, root: Path) -> str:
+        region, selection = self._partial_chunks[key]
+        return hashlib.sha256(encode_values(region.read_values(key, selection, root))).hexdigest()
 
     def _read_record(self) -> Any:
         return json.loads(self._record_path.read_bytes())

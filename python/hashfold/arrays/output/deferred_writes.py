@@ -26,6 +26,7 @@ from pathlib import Path
 from typing import Any
 
 from hashfold import _native
+from hashfold.arrays.output.netcdf_variables import hash_variables
 from hashfold.arrays.output.pending_templates import get_pending_templates
 from hashfold.arrays.output.retained_outputs import (
     RetainedOutput,
@@ -223,17 +224,21 @@ class EarlierOutput:
         # By key. Other regions may change these chunks without using the template.
         self.shared_chunks: dict[str, SharedChunk] = {}
 
-    def retain_copy(self, template: Path) -> contextlib.AbstractContextManager[None]:
-        """Encloses the commit of the staged `template`."""
+    def retain_copy(
+        self, template: Path, variable_paths: Collection[str] = ()
+    ) -> contextlib.AbstractContextManager[None]:
+        """Encloses the commit of `template`. `variable_paths` are a file's Dask variables."""
         if not (names := self._unwritten_names):
             return contextlib.nullcontext()
         replaced_stamps = read_stamps(self._copy, names)
         stamps = read_stamps(self._root, names).items()
         kept_stamps = {name: item for name, item in stamps if name not in replaced_stamps}
         expected = kept_stamps | read_stamps(template, names)
-        retained = RetainedOutput(
-            self._copy, self._root, names, expected, read_inodes(template, names)
-        )
+        inodes, hashes = read_inodes(template, names), {}
+        # If h5py cannot read the template, only its stamp identifies it.
+        with contextlib.suppress(OSError):
+            hashes = hash_variables(template, variable_paths)
+        retained = RetainedOutput(self._copy, self._root, names, expected, inodes, hashes)
         return retain_backup(retained, self._guard)
 
     def record_template(self, paths: Collection[Path]) -> None:

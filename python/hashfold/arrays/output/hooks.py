@@ -16,7 +16,7 @@ from types import SimpleNamespace
 from typing import Any
 
 import xarray as xr
-from xarray.backends import writers
+from xarray.backends import CachingFileManager, writers
 from xarray.backends.common import ArrayWriter, _normalize_path
 from xarray.backends.h5netcdf_ import H5NetCDFArrayWrapper
 from xarray.core.utils import is_remote_uri
@@ -35,6 +35,7 @@ from hashfold.arrays.output.deferred_writes import wait_for_submitted_writes
 from hashfold.arrays.output.enclosing_store import split_store_path
 from hashfold.arrays.output.encodings import widen_encodings
 from hashfold.arrays.output.local_zarr import write_staged_store, write_unstaged_store
+from hashfold.arrays.output.netcdf_variables import map_variable_paths
 from hashfold.arrays.output.retained_outputs import check_templates, remove_obsolete_backups
 from hashfold.arrays.output.staged_files import defer_file, finish_deferred_write, stage_files
 from hashfold.arrays.output.value_hooks import is_checked, is_staged
@@ -139,9 +140,11 @@ def write_netcdf(original: Original, item: Any, /, *args: Any, **options: Any) -
 
     if path is None:
         return write_file(options.get(key))
+    variables = map_variable_paths(computed, options.get("group"))
     if is_deferred(computed, options):
-        return defer_file(path, keeps_contents, write_file)
-    with stage_files([path], keeps_contents) as [staged_path]:
+        dask_paths = [name for name, variable in variables.items() if variable.chunks is not None]
+        return defer_file(path, keeps_contents, write_file, dask_paths)
+    with stage_files([path], keeps_contents, variables) as [staged_path]:
         write_file(staged_path, compute=True)
     return create_result(options, None)
 
@@ -172,8 +175,14 @@ def prepare_flushed_variable(
 
 @install_hook("delayed_close_after_writes", writers)
 def close_deferred_store(original: Original, writes: Any, store: Any) -> Any:
-    """xarray reopens a `DataTree`'s file to sync it, and HDF5's lock then excludes the workers."""
-    if is_staged.get() and getattr(store, "autoclose", False):
+    """Closes a file that xarray reopens when a task needs it.
+
+    The template is a copy of that file, and only netCDF4's `sync` flushes it. xarray also reopens a
+    `DataTree`'s file to sync it, and HDF5's lock then excludes the workers.
+    """
+    is_reopened = isinstance(getattr(store, "_manager", None), CachingFileManager)
+    is_flushed = isinstance(store, xr.backends.NetCDF4DataStore)
+    if is_staged.get() and (getattr(store, "autoclose", False) or (is_reopened and not is_flushed)):
         store.close()
     return original(writes, store)
 

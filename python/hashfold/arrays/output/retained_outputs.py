@@ -16,10 +16,11 @@ from typing import NamedTuple
 
 from hashfold import _native
 from hashfold.arrays.output.enclosing_store import find_group_format
+from hashfold.arrays.output.netcdf_variables import hash_variables
 from hashfold.arrays.output.staged_store import is_metadata
 from hashfold.arrays.output.staging import list_file_statuses, lock_output
 from hashfold.arrays.output.watchdog import CRASH_MARKER_NAME, LOCK_NAME
-from hashfold.errors import InvalidInputError
+from hashfold.errors import HashfoldError, InvalidInputError
 
 # From `crates/client/src/commit/staging.rs`.
 BACKUP_PREFIX, BACKUP_NAME, RECORD_NAME = ".hashfold-earlier-", "0/new", "retention.json"
@@ -59,6 +60,8 @@ class RetainedOutput(NamedTuple):
     stamps: FileStamps
     # Of the arrays in `unwritten_names`.
     inodes: dict[str, int]
+    # Of a NetCDF template's Dask variables, by their paths in the file.
+    variable_hashes: dict[str, str] = {}  # noqa: RUF012 (it is never changed)
 
     def save_record(self) -> None:
         root = os.path.relpath(self.root, self.backup)
@@ -67,9 +70,25 @@ class RetainedOutput(NamedTuple):
     def is_template_unfilled(self) -> bool:
         if (stamps := read_stamps(self.root, self.unwritten_names)) == self.stamps:
             return True
+        if self.variable_hashes:
+            # With `mode="a"`, the earlier output may have the same hashes, and may be back.
+            return read_stamps(self.backup, [""]) not in ({}, stamps) and self._has_same_variables()
         # New metadata fills nothing, unless it belongs to a new array of fill values.
         has_same_chunks = bool(self.inodes) and omit_metadata(stamps) == omit_metadata(self.stamps)
         return has_same_chunks and read_inodes(self.root, self.unwritten_names) == self.inodes
+
+    def _has_same_variables(self) -> bool:
+        try:
+            return hash_variables(self.root, self.variable_hashes) == self.variable_hashes
+        except OSError:
+            # The backup stays until the file can be read.
+            return True
+
+    def is_superseded_by(self, other: "RetainedOutput") -> bool:
+        """Whether the unwritten variables of a NetCDF file are those of a later template."""
+        names = self.variable_hashes.keys()
+        is_covered = bool(names) and other.root == self.root and names <= {*other.variable_hashes}
+        return is_covered and other.stamps[""][1] > self.stamps[""][1]
 
     def has_writer_crashed(self) -> bool:
         if self.backup.with_name(EXIT_MARKER_NAME).exists():
@@ -138,6 +157,19 @@ def retain_backup(retained: RetainedOutput, guard: _native.Guard) -> Iterator[No
         actual.save_record()
 
 
+def record_written_variables(roots: Collection[Path], names: Collection[str] | None) -> None:
+    """A commit has stored the NetCDF variables `names`, or with `None` the whole of `roots`.
+
+    That fills a template even if its bytes stay equal. Call it under the lock of that commit.
+    """
+    for item in list_retained_outputs({root.parent for root in roots}):
+        tracked_names = item.variable_hashes.keys()
+        if item.root in roots and (tracked_names if names is None else tracked_names & names):
+            # The backup may be another user's, which must not fail the write.
+            with contextlib.suppress(OSError, HashfoldError):
+                item._replace(variable_hashes={}).save_record()
+
+
 def select_obsolete_backups(outputs: Collection[RetainedOutput]) -> list[RetainedOutput]:
     """`outputs` have one root. A needed backup may hold a template, whose backup is needed too."""
     needed = [item for item in outputs if item.is_template_unfilled()]
@@ -175,7 +207,9 @@ def report_own_backups(is_normal_exit: bool) -> None:
             remove_obsolete_backups([retained.root])
 
 
-def check_templates(files: Iterable[str], groups: Collection[str]) -> None:
+def check_templates(
+    files: Iterable[str], groups: Collection[str], includes_subgroups: bool = False
+) -> None:
     """Refuses the local NetCDF `files` and Zarr `groups` that are a crashed write's template."""
     paths = {os.path.realpath(path) if os.path.islink(path) else path for path in files}
     directories = {os.path.dirname(path) for path in paths}
@@ -189,7 +223,12 @@ def check_templates(files: Iterable[str], groups: Collection[str]) -> None:
     resolved_paths = {Path(path).resolve() for path in paths}
     for item in outputs:
         parents = {item.root / os.path.dirname(name) for name in item.unwritten_names}
+        if includes_subgroups:
+            parents |= {ancestor for parent in parents for ancestor in parent.parents}
         if parents & resolved_paths and item.has_writer_crashed() and item.is_template_unfilled():
+            successors = filter(item.is_superseded_by, outputs)
+            if any(other.is_template_unfilled() for other in successors):
+                continue
             raise InvalidInputError(
                 f"{item.root} is the template of a write with compute=False whose program ended "
                 f"abnormally, so its Dask variables are not written. {item.describe_choices()}"

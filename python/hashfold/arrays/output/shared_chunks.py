@@ -8,9 +8,12 @@ from typing import Any, NamedTuple
 
 import numpy as np
 import zarr
+from numpy.typing import NDArray
 from zarr.storage import MemoryStore, StorePath
 
 from hashfold.arrays.output.staged_store import create_buffer, list_prefixes
+
+Selection = tuple[slice, ...]
 
 
 class Region(NamedTuple):
@@ -31,7 +34,8 @@ class Region(NamedTuple):
         keys = map(self.metadata.encode_chunk_key, itertools.product(*axes))
         return (f"{self.path}/{key}" for key in keys)
 
-    def _select_chunk(self, key: str) -> tuple[slice, ...]:
+    def _list_selections(self) -> Iterator[tuple[tuple[int, ...], Selection]]:
+        """The indexes of each chunk, and this region's part of it."""
         axes = [
             {
                 index: slice(max(axis.start, index * step), min(axis.stop, (index + 1) * step))
@@ -39,27 +43,44 @@ class Region(NamedTuple):
             }
             for axis, step in zip(self.ranges, self.chunk_shape, strict=True)
         ]
-        return next(
-            tuple(axis[index] for axis, index in zip(axes, indexes, strict=True))
-            for indexes in itertools.product(*axes)
-            if key == f"{self.path}/{self.metadata.encode_chunk_key(indexes)}"
-        )
+        for indexes in itertools.product(*axes):
+            yield indexes, tuple(axis[index] for axis, index in zip(axes, indexes, strict=True))
+
+    def _format_key(self, indexes: tuple[int, ...]) -> str:
+        return f"{self.path}/{self.metadata.encode_chunk_key(indexes)}"
+
+    def select_partial_chunks(self) -> dict[str, Selection]:
+        """By key, this region's part of each chunk that also has elements outside it."""
+        axes = [*zip(self.chunk_shape, self.metadata.shape, strict=True)]
+        return {
+            self._format_key(indexes): selection
+            for indexes, selection in self._list_selections()
+            if any(
+                part.start % step or (part.stop % step and part.stop < length)
+                for part, (step, length) in zip(selection, axes, strict=True)
+            )
+        }
+
+    def _load_chunk(self, key: str, root: Path) -> tuple[Any, dict[str, Any]]:
+        """An array in memory with only the chunk `key` of the directory `root`, and its store."""
+        store = {key: create_buffer((root / key).read_bytes())} if (root / key).exists() else {}
+        config: Any = {"write_empty_chunks": True}
+        location = StorePath(MemoryStore(store), self.path)
+        return zarr.Array(zarr.AsyncArray(self.metadata, location, config)), store
+
+    def read_values(self, key: str, selection: Selection, root: Path) -> NDArray[Any]:
+        return np.asarray(self._load_chunk(key, root)[0][selection])
 
     def merge_chunk(self, key: str, base: Path, own: Path, current: Path) -> bool:
         """Gives the chunk `key` in the directory `own` the `current` values outside this region.
 
         Returns `False` instead if the region's values differ between `base` and `current`.
         """
-        stores: list[Any] = [
-            {key: create_buffer((root / key).read_bytes())} if (root / key).exists() else {}
-            for root in (base, own, current)
-        ]
-        config: Any = {"write_empty_chunks": True}
-        base_array, own_array, current_array = (
-            zarr.Array(zarr.AsyncArray(self.metadata, StorePath(store, self.path), config))
-            for store in map(MemoryStore, stores)
+        (base_array, _), (own_array, _), (current_array, store) = (
+            self._load_chunk(key, root) for root in (base, own, current)
         )
-        selection = self._select_chunk(key)
+        selections = self._list_selections()
+        selection = next(part for indexes, part in selections if key == self._format_key(indexes))
         expected, actual = (np.asarray(array[selection]) for array in (base_array, current_array))
         if not np.array_equal(expected, actual, equal_nan=expected.dtype.kind in "fcmM"):
             return False
@@ -67,7 +88,7 @@ class Region(NamedTuple):
         (own / key).parent.mkdir(parents=True, exist_ok=True)
         # The file may have other hard links.
         (own / key).unlink(missing_ok=True)
-        (own / key).write_bytes(stores[-1][key].to_bytes())
+        (own / key).write_bytes(store[key].to_bytes())
         return True
 
 

@@ -256,7 +256,12 @@ class StagedDirectory(StagedStore):
         replaces_values = not is_region and not all(
             is_metadata(name) for path in paths for name, _ in list_file_statuses(str(path))
         )
-        earlier = EarlierOutput(self._root, paths, self.dask_paths if replaces_values else ())
+        # An append may replace only the shapes, and then extends the earlier values by fill values.
+        is_append = not is_region and any(
+            not is_under(path, replaced_keys) for path in self.dask_paths - self.overwritten_paths
+        )
+        unwritten_names = self.dask_paths if replaces_values or is_append else ()
+        earlier = EarlierOutput(self._root, paths, unwritten_names)
         source = self._staged.root
         copy, guard = _native.create_staging_directory(self._root)
         with contextlib.closing(guard):
@@ -327,14 +332,15 @@ class StagedDirectory(StagedStore):
 
     def _check_targets(self) -> None:
         assert self._targets is not None
-        keys = (self._staged_keys | self._deleted_keys) - self._read_hashes.keys()
+        keys = self._staged_keys | self._deleted_keys
         chunk_keys = (
             key for key in keys if is_under(key, self.dask_paths) and not is_metadata(key)
         )
+        # It comes first, because a replaced array's chunks may have another encoding.
+        self._targets.check_arrays(self, self._has_template)
         self._targets.check_chunks(
             self._staged.root, (key for key in chunk_keys if not self.is_cleared(key))
         )
-        self._targets.check_arrays(self, self._has_template)
         try:
             check_staged_store(self)
         except InvalidInputError as error:

@@ -6,14 +6,17 @@ import fcntl
 import os
 import shutil
 import weakref
-from collections.abc import Callable, Hashable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Hashable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
 from hashfold import _native
 from hashfold.arrays.output import deferred_writes
 from hashfold.arrays.output.open_files import keep_inode, must_keep_inode
-from hashfold.arrays.output.retained_outputs import remove_obsolete_backups
+from hashfold.arrays.output.retained_outputs import (
+    record_written_variables,
+    remove_obsolete_backups,
+)
 from hashfold.arrays.output.staging import (
     Identity,
     lock_output,
@@ -84,8 +87,13 @@ def commit_files(staged_paths: Mapping[Path, Path], identities: Mapping[Path, Id
 
 
 @contextlib.contextmanager
-def stage_files(paths: Sequence[Path], keeps_contents: bool) -> Iterator[list[Path]]:
-    """Yields a temporary path for each of `paths`. Those replace `paths` if the block succeeds."""
+def stage_files(
+    paths: Sequence[Path], keeps_contents: bool, variable_paths: Collection[str] = ()
+) -> Iterator[list[Path]]:
+    """Yields a temporary path for each of `paths`. Those replace `paths` if the block succeeds.
+
+    `variable_paths` are the NetCDF variables that the block is known to write.
+    """
     paths = [resolve_output(path, keeps_contents) for path in paths]
     with contextlib.ExitStack() as stack:
         for path in sorted(set(paths))[:MAX_LOCKED_FILE_COUNT]:
@@ -103,6 +111,7 @@ def stage_files(paths: Sequence[Path], keeps_contents: bool) -> Iterator[list[Pa
             identities |= read_earlier_file(path, staged_paths[path], keeps_contents)
         yield [staged_paths[path] for path in paths]
         commit_files(staged_paths, identities)
+        record_written_variables(staged_paths, variable_paths if keeps_contents else None)
     if not keeps_contents:
         remove_obsolete_backups(paths)
 
@@ -110,8 +119,8 @@ def stage_files(paths: Sequence[Path], keeps_contents: bool) -> Iterator[list[Pa
 class DeferredFile:
     """A file that Dask's tasks fill at `staged_path`. See `deferred_writes`."""
 
-    def __init__(self, path: Path) -> None:
-        self._path = path
+    def __init__(self, path: Path, dask_paths: Collection[str]) -> None:
+        self._path, self._dask_paths = path, dask_paths
         self.staged_path, self.guard = _native.create_staging_directory(path)
         self._earlier: deferred_writes.EarlierOutput | None = None
         self._identity: Identity = None
@@ -123,7 +132,8 @@ class DeferredFile:
     def _commit_copy(self, identities: Mapping[Path, Identity]) -> None:
         copy = self.staged_path.with_name("copy")
         shutil.copyfile(self.staged_path, copy)
-        with self._earlier.retain_copy(copy) if self._earlier else contextlib.nullcontext():
+        earlier = self._earlier
+        with earlier.retain_copy(copy, self._dask_paths) if earlier else contextlib.nullcontext():
             commit_files({self._path: copy}, identities)
         copy.unlink(missing_ok=True)
 
@@ -162,6 +172,7 @@ class DeferredFile:
             self.writes.compute()
             with exclude_writers(self._path, keeps_contents=False):
                 self._commit_copy({self._path: self._identity})
+                record_written_variables([self._path], self._dask_paths)
             self.staged_path.with_name("committed").touch()
 
     def commit_output(self) -> None:
@@ -170,6 +181,7 @@ class DeferredFile:
         if not self.staged_path.with_name("committed").exists():
             with exclude_writers(self._path, keeps_contents=False):
                 commit_files({self._path: self.staged_path}, {self._path: self._identity})
+                record_written_variables([self._path], self._dask_paths)
         remove_staging_directory(self.staged_path, self.guard)
         remove_obsolete_backups([self._path])
 
@@ -185,12 +197,14 @@ def finish_deferred_write(path: Path) -> None:
         file.finish_early()
 
 
-def defer_file(path: Path, keeps_contents: bool, write_file: Callable[[Path], Any]) -> Any:
+def defer_file(
+    path: Path, keeps_contents: bool, write_file: Callable[[Path], Any], dask_paths: Collection[str]
+) -> Any:
     """`write_file` returns xarray's `Delayed`, and this function the one that also commits."""
     path = resolve_output(path, keeps_contents)
     if not keeps_contents:
         remove_obsolete_backups([path])
-    file = DeferredFile(path)
+    file = DeferredFile(path, dask_paths)
     try:
         keep_template = file.publish_template(write_file, keeps_contents)
     except BaseException:
