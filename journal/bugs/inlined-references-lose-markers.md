@@ -7,8 +7,8 @@
 **Cause.** The reader took the original attributes only from a file that the array's own chunks name, and inlined chunks name none.
 
 **Fix.** It uses the first file that any array names. Without one, the default fill value of floats is missing even if the marker is NaN.
-[Other markers cannot be restored then](../open-bugs/inlined-references-omit-marker.md).
+[Other markers cannot be restored then](inlined-references-omit-marker.md).
 
 **Cost.** At most one more header is read.
 
-**Test.** `test_inlined_values_have_the_markers_of_the_referenced_file` and `test_references_that_name_no_file_keep_their_markers`.
+**Test.** `test_inlined_values_have_the_markers_of_the_referenced_file` and `test_references_that_name_no_file_keep_their_markers_or_are_refused`.

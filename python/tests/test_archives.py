@@ -1,6 +1,8 @@
 """Each format's values are those of its reference reader."""
 
 import json
+import struct
+import zlib
 from pathlib import Path
 from typing import Any
 
@@ -176,6 +178,59 @@ def assert_message_agrees_with_cfgrib(path: Path, sections: list[bytes]) -> xr.D
     expected = xr.load_dataset(path, engine="cfgrib", indexpath="")
     assert_same_dataset(hashfold.open_dataset(path), expected, 1e-4)
     return expected
+
+
+@pytest.mark.parametrize(
+    ("bit_count", "depth"), [(1, 1), (2, 2), (4, 4), (5, 8), (8, 8), (12, 16), (20, 24), (25, 32)]
+)
+def test_grib_png_packing_has_the_depth_of_its_image(
+    tmp_path: Path, bit_count: int, depth: int
+) -> None:
+    """ecCodes rounds the depth up to bytes. GDAL writes smaller ones, whose rows are padded."""
+
+    def create_png_chunk(kind: bytes, body: bytes) -> bytes:
+        return len(body).to_bytes(4) + kind + body + zlib.crc32(kind + body).to_bytes(4)
+
+    values = np.arange(496) * 7919 % (1 << min(bit_count, 24))
+    bits = (values[:, None] >> np.arange(depth)[::-1] & 1).reshape(16, -1)
+    rows = b"".join(b"\0" + row.tobytes() for row in np.packbits(bits, axis=1))
+    color_type = {24: 2, 32: 6}.get(depth, 0)
+    header = struct.pack(">IIBBxxx", 31, 16, 8 if color_type else depth, color_type)
+    chunks = {b"IHDR": header, b"IDAT": zlib.compress(rows), b"IEND": b""}
+    image = b"\x89PNG\r\n\x1a\n" + b"".join(map(create_png_chunk, chunks, chunks.values()))
+    sections = create_grib_sections(130, "simple")
+    sections[5] = struct.pack(">IBIHfhhBx", 21, 5, 496, 41, 0, 0, 0, bit_count)
+    sections[6] = struct.pack(">IBB", 6, 6, 255)
+    sections[7] = struct.pack(">IB", len(image) + 5, 7) + image
+    body = b"".join(sections.values())
+    path = tmp_path / "field.grib2"
+    path.write_bytes(b"GRIB\xff\xff\0\2" + (len(body) + 20).to_bytes(8) + body + b"7777")
+    np.testing.assert_array_equal(hashfold.open_dataset(path).t.values.ravel(), values)
+
+
+@pytest.mark.parametrize(
+    ("packing", "bit_count", "keys"),
+    [
+        ("ccsds", 16, {"ccsdsFlags": 10}),
+        ("ccsds", 20, {"ccsdsFlags": 8}),
+        ("jpeg", 16, {"typeOfCompressionUsed": 1, "targetCompressionRatio": 4}),
+    ],
+)
+def test_grib_compression_options_agree_with_cfgrib(
+    tmp_path: Path, packing: str, bit_count: int, keys: dict[str, int]
+) -> None:
+    import eccodes
+
+    values = np.arange(496) // 37 % 5 * 1.7
+    message = eccodes.codes_grib_new_from_samples("regular_ll_sfc_grib2")
+    eccodes.codes_set_values(message, values)
+    for key, value in {"packingType": f"grid_{packing}", "bitsPerValue": bit_count, **keys}.items():
+        eccodes.codes_set(message, key, value)
+    eccodes.codes_set_values(message, values)
+    (path := tmp_path / "field.grib2").write_bytes(eccodes.codes_get_message(message))
+    eccodes.codes_release(message)
+    expected = xr.load_dataset(path, engine="cfgrib", indexpath="")
+    assert_same_dataset(hashfold.open_dataset(path), expected, 1e-3)
 
 
 @pytest.mark.parametrize(
@@ -467,6 +522,8 @@ def test_references_to_netcdf_3_keep_all_missing_values(
         variable = file.createVariable("tas", "f4", ("year",), fill_value=fill_value)
         variable.missing_value = np.float32(1e20)
         variable[:2] = [280, 1e20]
+        file.createDimension("x", 1000)
+        file.createVariable("area", "f4", ("x",))[:] = 1
     references = kerchunk.netCDF3.NetCDF3ToZarr(str(tmp_path / "tas.nc")).translate()
     (tmp_path / "tas.json").write_text(json.dumps(references))
     actual = hashfold.open_dataset(tmp_path / "tas.json").tas.values
@@ -513,26 +570,124 @@ def test_inlined_values_have_the_markers_of_the_referenced_file(
     assert_inlined_values_match_file(tmp_path / name, dtype, fill_value, missing_value, True)
 
 
-OMITTED_MARKER = pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="the references hold only one marker"
-)
+@pytest.mark.parametrize("name", ["tas.nc3", "tas.nc4"])
+@pytest.mark.parametrize("dtype", ["f4", "i2"])
+@pytest.mark.parametrize("fill_value", [None, -1])
+@pytest.mark.parametrize("missing_value", [None, -2])
+def test_references_that_name_no_file_keep_their_markers_or_are_refused(
+    tmp_path: Path, name: str, dtype: str, fill_value: Any, missing_value: Any
+) -> None:
+    path = tmp_path / name
+    if name == "tas.nc4" or (fill_value, missing_value) == (None, None):
+        assert_inlined_values_match_file(path, dtype, fill_value, missing_value, False)
+        return
+    with pytest.raises(hashfold.UnsupportedFormatError, match=r"'tas'.*inline_threshold=0"):
+        assert_inlined_values_match_file(path, dtype, fill_value, missing_value, False)
+    references = path.with_suffix(".json")
+    assert not hashfold.open_dataset(references, drop_variables="tas")
+    unmasked = hashfold.open_dataset(references, mask_and_scale=False).tas
+    assert unmasked.values[:3].tolist() == [280, -1, -2]
 
 
+@pytest.mark.parametrize("is_coordinate", [False, True])
+def test_inlined_variable_is_refused_unless_all_its_values_are_missing(
+    tmp_path: Path, is_coordinate: bool
+) -> None:
+    import kerchunk.netCDF3
+
+    def open_references(values: list[float]) -> xr.Dataset:
+        dataset = xr.Dataset({"tas": ("year", values)}, {"year": [0.5, 1.5]})
+        dataset = dataset.set_coords("tas") if is_coordinate else dataset
+        dataset.to_netcdf(path := tmp_path / "tas.nc", format="NETCDF3_CLASSIC")
+        references = kerchunk.netCDF3.NetCDF3ToZarr(str(path)).translate()
+        (tmp_path / "tas.json").write_text(json.dumps(references))
+        return hashfold.open_dataset(tmp_path / "tas.json").compute()
+
+    assert open_references([np.nan, np.nan]).tas.isnull().all()
+    with pytest.raises(hashfold.UnsupportedFormatError, match="inline_threshold=0"):
+        open_references([np.nan, 1])
+
+
+@pytest.mark.parametrize("inline_threshold", [0, 100])
 @pytest.mark.parametrize(
-    ("dtype", "fill_value", "missing_value"),
+    "limits",
     [
-        ("f4", None, -2),
-        ("f4", None, np.nan),
-        ("i2", -1, None),
-        pytest.param("i2", None, -2, marks=OMITTED_MARKER),
-        pytest.param("f4", -1, -2, marks=OMITTED_MARKER),
-        pytest.param("f4", -1, None, marks=OMITTED_MARKER),
+        {"valid_range": np.array([0, 100], "i2")},
+        {"valid_min": np.int16(10)},
+        {"valid_range": np.array([0, 1], "f4")},
     ],
 )
-def test_references_that_name_no_file_keep_their_markers(
-    tmp_path: Path, dtype: str, fill_value: Any, missing_value: Any
+def test_references_to_netcdf_3_keep_the_type_of_a_valid_range(
+    tmp_path: Path, inline_threshold: int, limits: dict[str, Any]
 ) -> None:
-    assert_inlined_values_match_file(tmp_path / "tas.nc3", dtype, fill_value, missing_value, False)
+    import kerchunk.netCDF3
+
+    ice = ("x", np.array([0, 50, 100, 254], "i2"), limits | {"scale_factor": 0.01})
+    xr.Dataset({"ice": ice}).to_netcdf(path := tmp_path / "ice.nc", format="NETCDF3_CLASSIC")
+    translator = kerchunk.netCDF3.NetCDF3ToZarr(str(path), inline_threshold=inline_threshold)
+    path.with_suffix(".json").write_text(json.dumps(translator.translate()))
+    expected = hashfold.open_dataset(path).ice.values
+    assert np.isnan(expected).sum() == 1
+    actual = hashfold.open_dataset(path.with_suffix(".json")).ice.values
+    np.testing.assert_array_equal(actual, expected)
+
+
+@pytest.mark.parametrize("inline_threshold", [0, 100])
+@pytest.mark.parametrize("attributes", [{}, {"_FillValue": np.int32(0)}])
+def test_references_to_hdf5_mask_zeros_only_as_the_file_does(
+    tmp_path: Path, inline_threshold: int, attributes: dict[str, Any]
+) -> None:
+    import h5py
+    import kerchunk.hdf
+
+    with h5py.File(path := tmp_path / "count.h5", "w") as file:
+        file.create_dataset("count", data=np.array([0, 3, 0], "i4")).attrs.update(attributes)
+    translator = kerchunk.hdf.SingleHdf5ToZarr(str(path), inline_threshold=inline_threshold)
+    (references := path.with_suffix(".json")).write_text(json.dumps(translator.translate()))
+    if inline_threshold:
+        with pytest.raises(hashfold.UnsupportedFormatError, match="inline_threshold=0"):
+            hashfold.open_dataset(references)
+    else:
+        expected = [np.nan, 3, np.nan] if attributes else [0, 3, 0]
+        np.testing.assert_array_equal(hashfold.open_dataset(references)["count"].values, expected)
+
+
+@pytest.mark.parametrize("file_format", ["NETCDF3_CLASSIC", "NETCDF4"])
+def test_references_keep_a_float_marker_of_doubles(tmp_path: Path, file_format: Any) -> None:
+    import kerchunk.hdf
+    import kerchunk.netCDF3
+
+    dataset = xr.Dataset({"tas": ("x", [1, 1e20, 2], {"missing_value": np.float32(1e20)})})
+    encoding = {"tas": {"_FillValue": None}}
+    dataset.to_netcdf(path := tmp_path / "tas.nc", format=file_format, encoding=encoding)
+    is_hdf5 = file_format == "NETCDF4"
+    translator = kerchunk.hdf.SingleHdf5ToZarr if is_hdf5 else kerchunk.netCDF3.NetCDF3ToZarr
+    references = translator(str(path), inline_threshold=0).translate()
+    (tmp_path / "tas.json").write_text(json.dumps(references))
+    actual = hashfold.open_dataset(tmp_path / "tas.json").tas.values
+    np.testing.assert_array_equal(actual, [1, np.nan, 2])
+
+
+def test_referenced_file_that_changes_after_opening_is_an_error(tmp_path: Path) -> None:
+    import kerchunk.combine
+    import kerchunk.netCDF3
+
+    def write_part(index: int, **attributes: str) -> Any:
+        tas = (("time", "x"), np.full((1, 100), 280.0), attributes)
+        path = tmp_path / f"{index}.nc"
+        xr.Dataset({"tas": tas}, {"time": [index]}).to_netcdf(path, format="NETCDF3_64BIT")
+        return kerchunk.netCDF3.NetCDF3ToZarr(str(path), inline_threshold=0).translate()
+
+    combiner = kerchunk.combine.MultiZarrToZarr([*map(write_part, range(3))], concat_dims=["time"])
+    (tmp_path / "tas.json").write_text(json.dumps(combiner.translate()))
+    (tmp_path / "2.nc").unlink()
+    tas = hashfold.open_dataset(tmp_path / "tas.json").tas
+    write_part(1, history="corrected")
+    assert (tas[0].values == 280).all()
+    with pytest.raises(hashfold.InvalidInputError, match=r"1\.nc.* changed"):
+        tas[1].compute()
+    with pytest.raises(FileNotFoundError, match=r"2\.nc"):
+        tas[2].compute()
 
 
 def test_time_beyond_the_range_of_another_files_resolution_is_refused(tmp_path: Path) -> None:
@@ -545,3 +700,28 @@ def test_time_beyond_the_range_of_another_files_resolution_is_refused(tmp_path: 
     assert (open_dates(first, first.astype("M8[us]")) == first).all()
     with pytest.raises(hashfold.InvalidInputError, match="9999-12-31"):
         open_dates(first, np.datetime64("9999-12-31", "us"))
+
+
+@pytest.mark.parametrize("method", ["open_dataset", "to_netcdf", "to_zarr"])
+@pytest.mark.parametrize(
+    ("first", "second"),
+    [("EPSG:32632", "EPSG:3857"), ("EPSG:28992", "EPSG:32632"), ("ESRI:54009", "ESRI:54030")],
+)
+def test_projection_without_a_cf_name_is_compared(
+    tmp_path: Path, method: str, first: str, second: str
+) -> None:
+    import pyproj
+
+    def add_tile(index: int, attributes: dict[str, Any]) -> None:
+        coordinates = {"x": [index if method == "open_dataset" else 0], "crs": ((), 0, attributes)}
+        name = "tas" if method == "open_dataset" else f"tas_{index}"
+        xr.Dataset({name: ("x", [1.0])}, coordinates).to_netcdf(path := tmp_path / f"{index}.nc")
+        if method == "open_dataset":
+            hashfold.open_dataset(tmp_path / "*.nc")
+        else:
+            getattr(hashfold.open_dataset(path), method)(tmp_path / "output", mode="a")
+
+    add_tile(0, pyproj.CRS(first).to_cf())
+    add_tile(1, {"spatial_ref": pyproj.CRS(first).to_wkt("WKT1_GDAL")})
+    with pytest.raises(hashfold.InvalidInputError, match=r"grid mapping .* other parameters"):
+        add_tile(2, pyproj.CRS(second).to_cf())

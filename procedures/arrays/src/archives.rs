@@ -9,11 +9,20 @@ use parquet::file::metadata::ColumnChunkMetaData;
 use parquet::file::serialized_reader::SerializedPageReader;
 use parquet::schema::types::{ColumnDescriptor, ColumnPath, Type};
 use serde::Deserialize;
+use std::io::Cursor;
 use std::sync::Arc;
 
 /// In a bitmap section: the field has the last bitmap that its message has defined.
 const PREVIOUS_BITMAP: u8 = 254;
 const NO_BITMAP: u8 = 255;
+/// The size and the number that start each section of a message.
+const SECTION_HEADER_SIZE: usize = 5;
+const AEC_DATA_3BYTE: u8 = 2;
+const AEC_DATA_MSB: u8 = 4;
+/// SOC and SIZ, which start a JPEG 2000 codestream.
+const JPEG_MARKERS: &[u8] = &[0xff, 0x4f, 0xff, 0x51];
+/// Of `Ssiz`, which is the first component's depth minus 1.
+const JPEG_DEPTH_OFFSET: usize = 42;
 
 /// The `f32` values of one field of a message. Missing ones are NaN.
 pub fn decode_grib_field(message: Vec<u8>, field_index: usize) -> Result<Vec<u8>> {
@@ -36,14 +45,76 @@ pub fn decode_grib_field(message: Vec<u8>, field_index: usize) -> Result<Vec<u8>
     let mut representation = read_section(field.5.body)?.to_vec();
     unscale_constant_field(&mut representation);
     clear_original_type(&mut representation);
+    let mut data = read_section(field.7.body)?.to_vec();
+    convert_png_packing(&mut representation, &mut data)?;
+    set_ccsds_layout(&mut representation);
+    let value_range = find_jpeg_range(&representation, &data);
     let decoder = grib::Grib2SubmessageDecoder::new(
         field.grid_def().num_points() as usize,
         representation,
         bitmap.to_vec(),
-        read_section(field.7.body)?.to_vec(),
+        data,
     )?;
-    let values: Vec<f32> = decoder.dispatch()?.collect();
+    let mut values: Vec<f32> = decoder.dispatch()?.collect();
+    if let Some((min, max)) = value_range {
+        values.iter_mut().for_each(|value| *value = value.clamp(min, max));
+    }
     Ok(bytemuck::cast_slice(&values).to_vec())
+}
+
+/// Rewrites PNG packing as simple packing, whose template has the same layout. The decoder would
+/// ignore the image's depth, which ecCodes rounds up to bytes, and the padding of its rows.
+fn convert_png_packing(representation: &mut [u8], data: &mut Vec<u8>) -> Result<()> {
+    let has_bits = representation.get(19).is_some_and(|&bit_count| bit_count > 0);
+    if !(has_bits && representation.get(9..11) == Some(&[0, 41])) {
+        return Ok(());
+    }
+    let image = data.split_off(SECTION_HEADER_SIZE.min(data.len()));
+    let mut reader = png::Decoder::new(Cursor::new(image)).read_info()?;
+    let mut pixels = vec![0; reader.output_buffer_size().context("the PNG image is too large")?];
+    let frame = reader.next_frame(&mut pixels)?;
+    let depth = frame.bit_depth as usize * frame.color_type.samples();
+    ensure!(depth <= 32, "the PNG image has {depth} bits per pixel, expected at most 32");
+    if depth < 8 {
+        for row in pixels.chunks(frame.line_size) {
+            let offsets = (0..frame.width as usize).map(|column| column * depth);
+            data.extend(offsets.map(|offset| (row[offset / 8] << (offset % 8)) >> (8 - depth)));
+        }
+    } else {
+        data.append(&mut pixels);
+    }
+    let size = u32::try_from(data.len())?;
+    data[..4].copy_from_slice(&size.to_be_bytes());
+    (representation[10], representation[19]) = (0, depth.max(8) as u8);
+    Ok(())
+}
+
+/// Two flags of CCSDS packing select only the layout of the decompressed samples, which the decoder
+/// always reads as big-endian and of the least size. `section` is the data representation section.
+fn set_ccsds_layout(section: &mut [u8]) {
+    if section.get(9..11) == Some(&[0, 42]) && section.len() > 21 {
+        section[21] |= AEC_DATA_3BYTE | AEC_DATA_MSB;
+    }
+}
+
+/// The values of the least and the greatest sample of a JPEG 2000 image. After a lossy compression,
+/// the decoder can return samples outside that range, which the standard clamps.
+fn find_jpeg_range(representation: &[u8], data: &[u8]) -> Option<(f32, f32)> {
+    let parameters = representation.get(9..20).filter(|bytes| bytes.starts_with(&[0, 40]))?;
+    let image = data.get(SECTION_HEADER_SIZE..).filter(|bytes| bytes.starts_with(JPEG_MARKERS))?;
+    // The highest bit marks signed samples.
+    let depth = image.get(JPEG_DEPTH_OFFSET).filter(|&&byte| byte < 32)? + 1;
+    let read_exponent = |offset: usize| {
+        let magnitude =
+            i32::from(parameters[offset] & 0x7f) << 8 | i32::from(parameters[offset + 1]);
+        if parameters[offset] & 0x80 == 0 { magnitude } else { -magnitude }
+    };
+    let reference = f32::from_be_bytes(parameters[2..6].try_into().ok()?);
+    let unpack_sample = |sample: u32| {
+        (reference + sample as f32 * 2f32.powi(read_exponent(6))) * 10f32.powi(-read_exponent(8))
+    };
+    let (min, max) = (unpack_sample(0), unpack_sample(u32::MAX >> (32 - depth)));
+    (parameters[10] > 0 && min <= max).then_some((min, max))
 }
 
 /// The type of the original values (code table 5.1) does not affect the unpacking, but the decoder

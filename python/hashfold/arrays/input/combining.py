@@ -6,6 +6,7 @@ also drops a file that starts where another does.
 
 import bisect
 import contextlib
+import functools
 import itertools
 import re
 from collections.abc import Hashable, Iterator, Mapping, Sequence
@@ -23,6 +24,7 @@ from hashfold.arrays.output.references import find_reference
 from hashfold.arrays.times import MICROSECOND, subtract_times
 from hashfold.errors import InvalidInputError, UnsupportedOperationError
 
+WKT_ATTRIBUTES = ("crs_wkt", "spatial_ref")
 # Each with the value that its absence means, if any. Decoding removes all of them but `units`.
 INTERPRETING_ATTRIBUTES = {
     "units": None,
@@ -141,8 +143,38 @@ def is_same_parameter(name: str, first: NDArray[Any], second: NDArray[Any]) -> b
     return np.allclose(first, second, LABEL_TOLERANCE, equal_nan=True)
 
 
+def find_wkt(attributes: Mapping[Any, Any]) -> str | None:
+    return next((str(attributes[key]) for key in WKT_ATTRIBUTES if key in attributes), None)
+
+
+def is_grid_mapping(attributes: Mapping[Any, Any]) -> bool:
+    """A projection that the CF conventions lack, such as Web Mercator, has only a WKT text."""
+    return "grid_mapping_name" in attributes or bool(find_wkt(attributes))
+
+
+@functools.lru_cache(64)
+def parse_wkt(text: str) -> Any:
+    """A `pyproj.CRS`, or `None` if `text` is invalid or the optional pyproj is absent."""
+    with contextlib.suppress(ImportError, RuntimeError):
+        import pyproj
+
+        return pyproj.CRS.from_wkt(text)
+    return None
+
+
+def add_cf_parameters(attributes: Mapping[Any, Any]) -> Mapping[Any, Any]:
+    crs = None if "grid_mapping_name" in attributes else parse_wkt(find_wkt(attributes) or "")
+    return attributes if crs is None else {**crs.to_cf(), **attributes}
+
+
 def has_same_projection(stored: Mapping[Any, Any], new: Mapping[Any, Any]) -> bool:
     """Compares the attributes of grid mappings. Free text varies with the program that wrote it."""
+    texts = find_wkt(stored), find_wkt(new)
+    if is_grid_mapping(stored) and is_grid_mapping(new) and texts[0] != texts[1]:
+        stored, new = add_cf_parameters(stored), add_cf_parameters(new)
+        if "grid_mapping_name" not in stored or "grid_mapping_name" not in new:
+            stored_crs, crs = (parse_wkt(text or "") for text in texts)
+            return bool(stored_crs and crs and crs.equals(stored_crs, ignore_axis_order=True))
     pairs = {key: (np.ravel(stored[key]), np.ravel(new[key])) for key in stored.keys() & new.keys()}
     return np.array_equal(*pairs.get("grid_mapping_name", ("", ""))) and all(
         is_same_parameter(str(key), first, second)
@@ -157,7 +189,7 @@ def check_projections(parts: Sequence[Part]) -> None:
     for path, dataset in parts:
         for name, variable in dataset.variables.items():
             mapping = dataset.variables.get(find_reference(variable, "grid_mapping"), variable)
-            if "grid_mapping_name" not in mapping.attrs:
+            if not is_grid_mapping(mapping.attrs):
                 continue
             first_path, first = first_mappings.setdefault(name, (path, mapping.attrs))
             if not has_same_projection(first, mapping.attrs):

@@ -2,22 +2,34 @@
 
 import base64
 import json
+import re
 from collections.abc import Iterable, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
+import numpy as np
 import xarray as xr
 from fsspec.implementations import reference
 
 from hashfold import _native
 from hashfold.arrays.expressions.storage import Chunk, StoredFile
+from hashfold.arrays.input.conventions import RANGE_ATTRIBUTES, parse_numbers
 from hashfold.arrays.input.file_systems import NodeFileSystem, TreeFileSystem
 from hashfold.arrays.input.listing import LOCAL_FILE_SYSTEM, Matcher, convert_read_errors
-from hashfold.arrays.input.netcdf import CLASSIC_SIGNATURES, HDF5_SIGNATURE, open_netcdf
-from hashfold.arrays.input.versions import read_version
+from hashfold.arrays.input.netcdf import CLASSIC_SIGNATURES, HDF5_SIGNATURE, open_hdf5, open_netcdf
+from hashfold.arrays.input.versions import open_version, read_version
 from hashfold.errors import InvalidInputError
 
 ROOT_PATH = "references"
+LOOKUP_THREAD_COUNT = 16
+CLASSIC_NUMBER_DTYPES = ("|i1", ">i2", ">i4", ">f4", ">f8")
+# As NumPy prints an integer or an array of them.
+INTEGERS_PATTERN = re.compile(r"-?\d+|\[[-\d ]+\]")
+OMITTED_MARKER_MESSAGE = (
+    "the references inline its values, and only the original file's missing_value and _FillValue "
+    "tell which are missing; create them with inline_threshold=0, or pass mask_and_scale=False"
+)
 
 
 def is_reference_file(file: StoredFile) -> bool:
@@ -48,9 +60,41 @@ def read_classic_attributes(file: StoredFile) -> dict[Any, Any]:
         return {name: item.attrs for name, item in container.dataset.variables.items()}
 
 
+def lacks_hdf5_fill_attribute(file: StoredFile, path: str) -> bool:
+    """Whether `file` is an HDF5 file that has the dataset `path`, without `_FillValue`."""
+    if read_version(file, 0, len(HDF5_SIGNATURE)) != HDF5_SIGNATURE:
+        return False
+    with open_version(file) as stream, open_hdf5(stream) as hdf5:
+        return path in hdf5 and "_FillValue" not in hdf5[path].attrs
+
+
 def find_first_url(entries: Iterable[Any]) -> str | None:
     """Returns `None` if all of the references in `entries` are inlined."""
     return next((entry[0] for entry in entries if isinstance(entry, list | tuple)), None)
+
+
+def find_targets(
+    entries: Iterable[Any], storage_options: Mapping[str, Any]
+) -> dict[str, StoredFile | Exception]:
+    """The present version of each file that `entries` name. An error fails only that file's use."""
+    urls = [*dict.fromkeys(entry[0] for entry in entries if isinstance(entry, list | tuple))]
+    matcher = Matcher(urls, storage_options)
+
+    def find_target(url: str) -> StoredFile | Exception:
+        try:
+            with convert_read_errors():
+                files = [match.file for match in matcher.find_matches(url)]
+        except Exception as error:
+            return error
+        if len(files) != 1 or files[0] is None:
+            return InvalidInputError(f"the reference {url!r} does not name one file")
+        return files[0]
+
+    # The first lookup selects the way to a bucket, and lists the directory for the others.
+    targets = [*map(find_target, urls[:1])]
+    with ThreadPoolExecutor(LOOKUP_THREAD_COUNT) as pool:
+        targets += pool.map(find_target, urls[1:])
+    return dict(zip(urls, targets, strict=True))
 
 
 class ReferenceFileSystem(NodeFileSystem):
@@ -76,18 +120,13 @@ class ReferenceFileSystem(NodeFileSystem):
             while (parts := path.rpartition("/"))[0]:
                 path = parts[0]
                 self._directories.setdefault(path, {})[parts[2]] = None
-        self._matcher = Matcher([], storage_options)
-        self._targets: dict[str, StoredFile] = {}
+        self._targets = find_targets(self._references.values(), storage_options)
         self._classic_attributes: dict[str, dict[Any, Any]] = {}
 
     def _find_target(self, url: str) -> StoredFile:
-        if url not in self._targets:
-            with convert_read_errors():
-                files = [match.file for match in self._matcher.find_matches(url)]
-            if len(files) != 1 or files[0] is None:
-                raise InvalidInputError(f"the reference {url!r} does not name one file")
-            self._targets[url] = files[0]
-        return self._targets[url]
+        if isinstance(target := self._targets[url], Exception):
+            raise target
+        return target
 
     def has_netcdf_target(self) -> bool:
         """Judges by the first original file. References that name none are taken for NetCDF."""
@@ -96,25 +135,71 @@ class ReferenceFileSystem(NodeFileSystem):
         header = read_version(self._find_target(self._first_url), 0, len(HDF5_SIGNATURE))
         return header.startswith((b"CDF", HDF5_SIGNATURE))
 
-    def restore_markers(self, path: str, variable: xr.Variable) -> None:
-        """Of the array at `path`. kerchunk makes NetCDF-3's `missing_value` the only fill value."""
-        if "_FillValue" not in variable.attrs or "missing_value" in variable.attrs:
-            return
-        entries = (self._references.get(f"{path}/{key}") for key in self._directories.get(path, ()))
-        array_url = find_first_url(entries)
-        original: Mapping[Any, Any] = {}
-        is_original_known = False
+    def _may_be_classic(self, path: str) -> bool:
+        """Whether the array at `path` has numbers as NetCDF-3 stores them."""
+        if f"{path}/.zarray" not in self._references:
+            return False
+        metadata = json.loads(self._decode_contents(f"{path}/.zarray"))
+        return metadata["dtype"] in CLASSIC_NUMBER_DTYPES
+
+    def _find_array_url(self, path: str) -> str | None:
+        keys = self._directories.get(path, ())
+        return find_first_url(self._references.get(f"{path}/{key}") for key in keys)
+
+    def _find_original_attributes(self, path: str) -> Mapping[Any, Any] | None:
+        """Of the array at `path`. Empty unless its file is NetCDF-3, and `None` if it has none."""
+        array_url = self._find_array_url(path)
         # Inlined values name no file, but another array's file usually has the same variable.
-        if (url := array_url or self._first_url) is not None:
-            if url not in self._classic_attributes:
-                self._classic_attributes[url] = read_classic_attributes(self._find_target(url))
-            attributes, name = self._classic_attributes[url], path.rpartition("/")[2]
-            original = attributes.get(name, {})
-            is_original_known = bool(array_url) or not attributes or name in attributes
-        # Without the original attributes, the default fill value of floats is taken as missing.
-        if "missing_value" in original or (not is_original_known and variable.dtype.kind == "f"):
+        if (url := array_url or self._first_url) is None:
+            return None
+        if url not in self._classic_attributes:
+            self._classic_attributes[url] = read_classic_attributes(self._find_target(url))
+        attributes, name = self._classic_attributes[url], path.rpartition("/")[2]
+        return attributes.get(name, {} if array_url or not attributes else None)
+
+    def restore_ranges(self, path: str, variable: xr.Variable) -> None:
+        """kerchunk writes NetCDF-3's attributes as text, but a range's type decides its unit."""
+        for key in RANGE_ATTRIBUTES:
+            if isinstance(text := variable.attrs.get(key), str) and self._may_be_classic(path):
+                if (original := self._find_original_attributes(path)) is not None:
+                    variable.attrs[key] = original.get(key, text)
+                elif INTEGERS_PATTERN.fullmatch(text):
+                    variable.attrs[key] = np.array(parse_numbers(text), np.int64)
+
+    def _restore_classic_markers(self, path: str, variable: xr.Variable) -> bool:
+        """kerchunk makes NetCDF-3's `missing_value` the only fill value."""
+        if "_FillValue" not in variable.attrs or "missing_value" in variable.attrs:
+            return True
+        original = self._find_original_attributes(path)
+        if original is not None and "missing_value" in original:
             variable.attrs["missing_value"] = variable.attrs.pop("_FillValue")
             variable.attrs |= {key: original[key] for key in ("_FillValue",) if key in original}
+        if original is not None or not self._may_be_classic(path):
+            return True
+        values, marker = variable.to_numpy(), variable.attrs["_FillValue"]
+        return bool(((values == marker) | (values != values)).all())
+
+    def _remove_hdf5_default(self, path: str, variable: xr.Variable) -> bool:
+        """kerchunk makes HDF5's default fill value 0 a marker, unless netCDF wrote the variable."""
+        if variable.dtype.kind not in "iuf" or variable.attrs.get("_FillValue") != 0:
+            return True
+        if (url := self._find_array_url(path) or self._first_url) is None:
+            return bool(variable.to_numpy().all())
+        if lacks_hdf5_fill_attribute(self._find_target(url), path.removeprefix(ROOT_PATH)):
+            del variable.attrs["_FillValue"]
+        return True
+
+    def restore_markers(self, path: str, variable: xr.Variable) -> bool:
+        """Of the array at `path`. Returns `False` if it needs an original file, and has none."""
+        is_known = self._restore_classic_markers(path, variable)
+        is_known &= self._remove_hdf5_default(path, variable)
+        # JSON has no `float`, whose markers `describe_masking` also takes in decimal notation.
+        markers = np.asarray(variable.attrs.get("missing_value", ""))
+        if variable.dtype.name == markers.dtype.name == "float64":
+            with np.errstate(over="ignore"):
+                if ((narrow := markers.astype(np.float32)) == markers).all():
+                    variable.attrs["missing_value"] = narrow[()]
+        return is_known
 
     def locate_chunk(self, file: StoredFile) -> Chunk:
         """In the original file, unless the references include the contents."""

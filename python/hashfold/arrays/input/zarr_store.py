@@ -6,7 +6,8 @@ import json
 import math
 import re
 import warnings
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Hashable, Iterator, Mapping, Sequence
+from dataclasses import replace
 from typing import Any
 
 import google_crc32c
@@ -32,7 +33,7 @@ from hashfold.arrays.input.conventions import (
 )
 from hashfold.arrays.input.icechunk_input import ROOT_PATH, IcechunkFileSystem
 from hashfold.arrays.input.icechunk_session import has_repository, open_repository
-from hashfold.arrays.input.references import ReferenceFileSystem
+from hashfold.arrays.input.references import OMITTED_MARKER_MESSAGE, ReferenceFileSystem
 from hashfold.arrays.input.versions import read_version
 from hashfold.arrays.input.zarr_snapshot import SnapshotStore
 from hashfold.errors import InvalidInputError, UnsupportedFormatError
@@ -316,9 +317,14 @@ class ZarrContainer:
         """With `is_netcdf`, `store` consists of references to NetCDF files."""
         self._store, self._group, self.path, self.dataset = store, group, store.path, dataset
         self.has_default_fill_values = is_netcdf
+        # The variables whose references may lack a marker of missing values.
+        self.ambiguous_names: set[Hashable] = set()
 
     def index_variable(self, name: str) -> StoredArray:
-        return index_zarr_array(self._store, self._group[name])
+        array = index_zarr_array(self._store, self._group[name])
+        if name in self.ambiguous_names:
+            return replace(array, ambiguity=OMITTED_MARKER_MESSAGE)
+        return array
 
     def check_lost_chunks(self, name: str) -> None:
         listing = ChunkListing(self._store, self._group[name])
@@ -333,6 +339,8 @@ class ZarrContainer:
         return bool(array.metadata.zarr_format == 2 and array.fill_value == 0)
 
     def find_unwritten_elements(self, name: str) -> NDArray[np.bool_] | None:
+        if name in self.ambiguous_names:
+            raise UnsupportedFormatError(OMITTED_MARKER_MESSAGE)
         listing = ChunkListing(self._store, self._group[name])
         raw = self.dataset.variables[name]
         is_dimension = raw.dims == (name,)
@@ -382,9 +390,11 @@ def open_zarr(
     options |= {"consolidated": False, "decode_cf": False, "create_default_indexes": False}
     with xr.open_dataset(store, engine="zarr", **options) as dataset:
         is_netcdf = isinstance(file_system, ReferenceFileSystem) and file_system.has_netcdf_target()
+        container = ZarrContainer(store, group, dataset, is_netcdf)
         if isinstance(file_system, ReferenceFileSystem) and is_netcdf:
-            for name, variable in dataset.variables.items():
-                if variable.dims != (name,):
-                    file_system.restore_markers(f"{path}/{name}", variable)
-        yield ZarrContainer(store, group, dataset, is_netcdf)
+            for name, item in dataset.variables.items():
+                file_system.restore_ranges(f"{path}/{name}", item)
+                if item.dims != (name,) and not file_system.restore_markers(f"{path}/{name}", item):
+                    container.ambiguous_names.add(name)
+        yield container
     store.check_metadata()

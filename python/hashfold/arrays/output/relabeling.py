@@ -16,6 +16,7 @@ from hashfold.arrays.input.combining import (
     MAX_TIME_ROUNDING,
     find_calendar,
     has_same_projection,
+    is_grid_mapping,
     normalize_attribute,
 )
 from hashfold.arrays.input.conventions import PACKING_ATTRIBUTES
@@ -221,7 +222,7 @@ class LabelCheck:
     def _check_grid_mapping(self, name: Hashable, new: xr.Variable) -> None:
         def list_users(variables: Mapping[Hashable, xr.Variable]) -> set[Hashable]:
             # Arithmetic drops a variable's `grid_mapping`, but keeps it as a coordinate.
-            is_mapping = "grid_mapping_name" in new.attrs
+            is_mapping = is_grid_mapping(new.attrs)
             return {
                 key
                 for key, item in variables.items()

@@ -7,7 +7,7 @@ from hashfold.errors import UnsupportedOperationError
 from hashfold.graph import Graph, Node
 
 # A test compares this with the bundled module, so the kernels cannot change unnoticed.
-KERNELS_HASH = "e997e8b1f7ff4efeedaefaf993185d0245b4d03d34d3deca5526c472b5acaf2b"
+KERNELS_HASH = "cbe0644456a2fdc951a620b27eda3c35e8cce87e457d9c8299f07ece8c39108c"
 # By the hash of earlier kernels, a commit whose package writes their programs.
 EARLIER_COMMITS = {
     "51d73e59f38b12f8238b47a6f1f7f46ce9f83fc5f662dc2ad3e506c834e29259": "e766293",
