@@ -8,8 +8,7 @@ The independent tests saw these once, or found them by reading. Each needs a scr
   two tenants' runs of one graph. Nine further runs, with 8,957 jobs and 35 erasures, showed none, and neither did a later test.
 - Another program's reader may find a chunk absent if it is on another machine, or if its `open` blocks for over 100 ms inside a directory that a commit replaces.
   Nothing reports such a lookup. A commit [waits for those that follow its links](../local-commits.md#overlapping-readers) on this machine.
-- A captured value lacks a function's annotations, `ABC.register` and `DataArray.encoding`. A package's `__subclasses__` omits the script's classes.
-- A deferred region write does not notice that another write has replaced its part of a shared chunk between the call and the computation.
+- A package's `__subclasses__` omits the script's classes, and its code sees no encoding or annotation of a captured value unless a captured function names those too.
 - xclim's `standardized_streamflow_index` once gave 8.21 instead of the local 7.42, possibly from an ill-conditioned fit. Of 1,560 random
   expressions, 16 differed from xarray's, apparently by rounding, infinities or time units. They were not traced. Another 1,500 chains
   had one difference, [in `arccosh`](../bugs/arccosh-of-negative-number.md).
@@ -31,7 +30,6 @@ The independent tests saw these once, or found them by reading. Each needs a scr
 - No budget covers a worker's queues for other coordinators' graphs, or large awaits of several tenants or levels of a recursion
   ([details](../bugs/admitted-graph-exceeds-node-memory.md)).
 - The client of `e766293` reports `wait` against newer nodes as `unavailable`, instead of asking for an upgrade.
-- In a user's function, `np.ndarray.take` cannot be pickled.
 - Each upload of stored bytes picks a new position, and the earlier holders seem to keep their copies.
 - With 1,500 lost epochs, 7 of 16 parallel deletions got 503 "removals overtook the request 256 times", and their retries succeeded.
   Deletions that share an `?epoch=` from before the first skip of lost epochs report `kept` until they use a new one.

@@ -1,10 +1,13 @@
 """A captured function is identified by exactly what it uses, and behaves like the original."""
 
+import abc
 import collections
+import collections.abc
 import contextlib
 import dataclasses
 import enum
 import functools
+import inspect
 import logging
 import os
 import runpy
@@ -559,3 +562,148 @@ def test_annotation_mounts_no_installed_package() -> None:
     writer = ScriptWriter(mounts_installed=True)
     writer.encode_value(Settings)
     assert not writer.package_names
+
+
+def test_enumeration_keeps_its_bases_methods_and_boundary() -> None:
+    class Describable:
+        def is_winter(self) -> bool:
+            return self is Season.DJF
+
+    class Season(Describable, str, enum.Enum):  # noqa: UP042
+        DJF = "DJF"
+
+    class Level(int, Describable, enum.Enum):
+        LOW = 1
+        __str__ = int.__repr__
+
+    class Priority(enum.IntEnum):
+        HIGH = 1
+        __str__ = enum.Enum.__str__
+
+    class Quality(enum.IntFlag, boundary=enum.CONFORM):
+        CLOUD = 1
+        SNOW = 2
+
+    def describe_members() -> Any:
+        flags = Season.DJF == "DJF", Season.DJF.is_winter(), Level.LOW.is_winter()
+        return flags, str(Level.LOW), str(Priority.HIGH), int(Quality(7))
+
+    expected = (True, True, False), "1", "Priority.HIGH", 3
+    assert run_script(describe_members) == describe_members() == expected
+
+
+def test_class_has_its_methods_before_its_instances_and_subclasses() -> None:
+    class Region:
+        def __init__(self, name: str) -> None:
+            self.name = name
+
+        def get_weight(self) -> Any:
+            return weights.get(self)
+
+        def __eq__(self, other: Any) -> bool:
+            return bool(self.name == other.name)
+
+        def __hash__(self) -> int:
+            return hash(self.key)
+
+        @property
+        def key(self) -> str:
+            return self.name.lower()
+
+    class Temperature:
+        value: float
+
+        @staticmethod
+        def parse_text(text: str) -> Any:
+            return Celsius(float(text))
+
+        def __post_init__(self) -> None:
+            self.value += 273
+
+    @dataclasses.dataclass
+    class Celsius(Temperature):
+        value: float
+
+    weights = {Region("arctic"): 0.25}
+    assert run_script(lambda: Region("arctic").get_weight()) == 0.25
+    assert run_script(lambda: (Celsius(10).value, Temperature.parse_text("1").value)) == (283, 274)
+
+
+def test_instances_in_class_attributes_keep_their_order() -> None:
+    class Color: ...
+
+    names = [f"color_{index}" for index in range(500)]
+    for name in names:
+        setattr(Color, name, Color())
+    assert run_script(lambda: [name for name in vars(Color) if "color" in name]) == names
+
+
+def test_subclass_hook_runs_only_for_new_classes() -> None:
+    scales: list[float] = []
+
+    class Correction:
+        def __init_subclass__(cls, scale: float = 1) -> None:
+            scales.append(scale)
+
+    class WarmBias(Correction, scale=2.5): ...
+
+    class Method(Correction, enum.Enum, scale=3):
+        LINEAR = 1
+
+    def define_class() -> Any:
+        class ColdBias(WarmBias, scale=4): ...
+
+        return Method.LINEAR.value, scales
+
+    assert run_script(define_class) == (1, [2.5, 3, 4])
+
+
+def test_virtual_subclasses_are_registered() -> None:
+    class Scalar(abc.ABC): ...  # noqa: B024
+
+    class Whole(Scalar): ...
+
+    class Count: ...
+
+    class Series: ...
+
+    def test_types() -> Any:
+        kinds = [issubclass(kind, Scalar) for kind in (float, Count, Series, str)]
+        return kinds, isinstance(Series(), collections.abc.Sequence)
+
+    Scalar.register(float)
+    Whole.register(Count)
+    collections.abc.MutableSequence.register(Series)
+    assert run_script(test_types) == test_types() == ([True, True, False, False], True)
+
+
+def test_encoding_is_captured_for_a_function_that_names_it() -> None:
+    array = xr.DataArray([1.0], {"time": [0]}, name="tas")
+    script = write_script(lambda: array.sum(), "function")
+    array.encoding = {"scale_factor": 0.5, "dtype": np.dtype("i2"), "source": "/data/tas.nc"}
+    array.time.encoding["calendar"] = "noleap"
+    dataset = array.to_dataset()
+    dataset.encoding["unlimited_dims"] = {"time"}
+
+    def read_encodings() -> Any:
+        copy = array.copy(deep=True)
+        values = copy.encoding["scale_factor"], copy.time.encoding, dataset.tas.encoding["dtype"]
+        return values, dataset.encoding
+
+    assert run_script(read_encodings) == read_encodings()
+    assert write_script(lambda: array.sum(), "function") == script
+    assert "/data" not in write_script(read_encodings, "function")
+    with pytest.raises(TypeError, match="'source' cannot be captured"):
+        run_script(lambda: array.encoding["source"].endswith(".nc"))
+
+
+def test_annotations_are_captured_for_a_function_that_reads_them() -> None:
+    def scale_value(value: float, factor: int | None = None) -> "float":
+        return value
+
+    def read_annotations() -> Any:
+        return scale_value.__annotations__
+
+    assert run_script(read_annotations) == read_annotations()
+    parameter = run_script(lambda: inspect.signature(scale_value).parameters["value"].annotation)
+    assert parameter is float

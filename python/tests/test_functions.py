@@ -4,9 +4,12 @@ The tests of Python functions install the runtime in `XDG_DATA_HOME` if it is ab
 """
 
 import dataclasses
+import enum
 import functools
 import importlib
+import numbers
 import os
+import pickle
 import platform
 import ssl
 import subprocess
@@ -919,3 +922,84 @@ def test_numba_function_keeps_a_shift_of_unsigned_scalars_unsigned(series: xr.Da
         return bits * np.float64(np.uint32(2**31) << np.uint32(32) > 0)
 
     assert apply_to_series(combine_bits, series) == combine_bits(0) == 393
+
+
+@needs_runtime
+def test_numba_function_widens_powers_of_narrow_integers(series: xr.DataArray) -> None:
+    square_value: Any = numba.vectorize(lambda value: value**2)  # type: ignore[no-untyped-call]
+    compute_powers: Any = numba.njit(lambda x: x[0] ** 2 + 2 ** np.uint8(9) + x[1] ** np.int8(2))
+
+    def sum_powers(_: Any) -> Any:
+        elevations = np.array([300, 1000], np.int16)
+        return compute_powers(elevations) + square_value(elevations).sum()
+
+    assert apply_to_series(sum_powers, series) == sum_powers(0) == 2 * 1_090_000 + 512
+
+
+@needs_runtime
+def test_overflow_of_a_literal_fails_a_numba_function(series: xr.DataArray) -> None:
+    @numba.njit
+    def draw_number(count: Any) -> Any:
+        state, mask = 1, (1 << 62) - 1
+        for _ in range(count):
+            state *= 6364136223846793005
+        return (state & mask) % 1000
+
+    counts: Any = [1, 2]
+    assert apply_to_series(lambda _: draw_number(counts[0]), series) == draw_number(counts[0])
+    with pytest.raises(hashfold.StepFailedError, match="overflow of a 64-bit integer"):
+        apply_to_series(lambda _: draw_number(counts[1]), series)
+
+
+@needs_runtime
+def test_wrapped_methods_of_numpy_can_be_pickled(series: xr.DataArray) -> None:
+    def call_copies(_: Any) -> Any:
+        methods = np.ndarray.take, np.ndarray.dot, np.ndarray.astype, np.ufunc.reduce
+        take, dot, astype, reduce = pickle.loads(pickle.dumps(methods))
+        values = astype(np.arange(4), float)
+        return take(values, 5, mode="wrap") + dot(values, values) + reduce(np.add, values)
+
+    assert apply_to_series(call_copies, series) == call_copies(0) == 21
+
+
+INTEGER_MODULE = """
+import numpy as np
+def hash_cell(_):
+    is_narrow = np.issubdtype(np.zeros(1, "int32").dtype, np.int32)
+    return (np.array([70000], np.int32) * np.int32(70000))[0] + is_narrow
+"""
+
+
+@needs_runtime
+def test_own_package_has_the_integer_types_of_the_client(
+    series: xr.DataArray, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    (tmp_path / "integerlib.py").write_text(INTEGER_MODULE)
+    monkeypatch.setattr(sys, "path", [*sys.path])
+    hashfold.use_packages(tmp_path / "integerlib.py")
+    function = importlib.import_module("integerlib").hash_cell
+    assert apply_to_series(function, series) == function(0) == 70000**2 % 2**32 + 1
+
+
+@needs_runtime
+def test_classes_and_encodings_are_restored_in_the_runtime(series: xr.DataArray) -> None:
+    """`test_capture.py` runs the same scripts, but in this version of Python."""
+    scales = []
+
+    class Scaled:
+        def __init_subclass__(cls, scale: int = 1) -> None:
+            scales.append(scale)
+
+    class Quality(Scaled, int, enum.Flag, boundary=enum.CONFORM, scale=3):  # type: ignore[misc]
+        CLOUD = 1
+        __str__ = int.__repr__
+
+    array = xr.DataArray(0.0)
+    array.encoding = {"scale_factor": 0.5, "source": "/data/tas.nc"}
+    numbers.Number.register(Scaled)
+
+    def describe_values(_: Any) -> Any:
+        factor = array.copy(deep=True).encoding["scale_factor"]
+        return int(str(Quality(3))) + sum(scales) + factor + issubclass(Scaled, numbers.Number)
+
+    assert apply_to_series(describe_values, series) == describe_values(0) == 5.5

@@ -27,7 +27,7 @@ from numpy.lib.array_utils import byte_bounds
 
 from hashfold.arrays.array import LazyArray
 from hashfold.errors import UnsupportedOperationError
-from hashfold.functions import objects, package_state, packages
+from hashfold.functions import integer_checks, objects, optional_state, package_state, packages
 from hashfold.functions.runtime import ABSENT_MODULES, LIBRARY_NAMES
 from hashfold.functions.sources import CaptureError, read_source
 
@@ -204,6 +204,14 @@ class ScriptWriter:
         self._variables: dict[object, tuple[str, Any]] = {}
         # The names through which the current value was reached.
         self.path: list[str] = []
+        # The attributes and outer variables that the sources of the user's functions name.
+        self.used_names: set[str] = set()
+        # Of each class that is being written, the names and values of the members that it lacks.
+        self.pending_members: dict[type, list[tuple[str, Any]]] = {}
+        # The `id` of each function that a decorator of Numba wraps.
+        self._numba_function_ids: set[int] = set()
+        # The members that are being written, with their classes and names.
+        self.active_members: list[tuple[type, str, Any]] = []
 
     def _import_package(self, module_name: str) -> bool:
         """Whether the module is in a mounted package, which the script then needs."""
@@ -238,6 +246,18 @@ class ScriptWriter:
 
     def find_variable(self, value: Any) -> str | None:
         return self._variables[id(value)][0] if id(value) in self._variables else None
+
+    def list_variables(self) -> list[tuple[str, Any]]:
+        return [*self._variables.values()]
+
+    def find_class_name(self, cls: type) -> str | None:
+        """An expression for `cls` if the script has it, or can name it without another package."""
+        if (variable := self.find_variable(cls)) is not None:
+            return variable
+        if self.is_library_class(cls):
+            return None if ABSENT_MODULES.match(cls.__module__) else find_library_name(cls)
+        package = packages.find_package(cls.__module__, self._mounts_installed)
+        return self._find_package_name(cls) if package in self.package_names else None
 
     def restore_settings(self) -> None:
         """Copies the variables of local packages, and others' `OPTIONS`."""
@@ -409,8 +429,15 @@ class ScriptWriter:
         file_name = f"{function.__code__.co_name.strip('<>')}:{len(self._variables)}"
         # The sandbox rebinds `compile` to widen indexes, which this package's adapters do not need.
         is_adapter = function.__globals__.get("__package__") == __package__
+        if not is_adapter:
+            self.used_names.update(source.attribute_names, source.outer_names)
         compiler = "builtins.compile" if is_adapter else "compile"
-        definition = f"define_function({source.text!r}, {file_name!r}, {compiler})"
+        text = source.text
+        if id(function) in self._numba_function_ids:
+            text = integer_checks.add_integer_checks(text)
+        if text != source.text:
+            members[integer_checks.CHECK_NAME] = integer_checks.check_integer
+        definition = f"define_function({text!r}, {file_name!r}, {compiler})"
         variable = self.declare_variable(id(function), function, definition)
         if is_in_package:
             self.statements.append(
@@ -436,6 +463,7 @@ class ScriptWriter:
         Without `may_mount`, that includes a `value` that needs another installed package.
         """
         state = ([*self.statements], {**self._variables}, {*self.package_names}, [*self.path])
+        members = {**self.pending_members}, [*self.active_members]
         with contextlib.suppress(CaptureError):
             expression = self.encode_value(value)
             text = "".join([*self.statements[len(state[0]) :], expression])
@@ -444,6 +472,7 @@ class ScriptWriter:
             if is_loadable and (may_mount or all(map(packages.is_local_package, new_names))):
                 return expression
         self.statements[:], self._variables, self.package_names, self.path = state
+        self.pending_members, self.active_members = members
         return None
 
     def _encode_array(self, array: Any) -> str:
@@ -561,6 +590,8 @@ class ScriptWriter:
         if kind is MethodType and getattr(value.__self__, value.__name__, None) == value:
             return f"{self.encode_value(value.__self__)}.{value.__name__}"
         if call := objects.describe_library_object(value):
+            if kind.__module__.startswith("numba."):
+                self._numba_function_ids.add(id(call[-1]))
             expression = self.encode_call(self.encode_value(call[0]), *call[1:])
             return self.find_variable(value) or self.declare_variable(id(value), value, expression)
         module_name = (value if isinstance(value, type) else kind).__module__
@@ -587,6 +618,7 @@ def capture_value(value: Any, name: str, checks_packages: bool = True) -> Script
                 writer.restore_settings()
                 if checks_packages:
                     writer.restore_stale_variables()
+            optional_state.restore_optional_state(writer)
             break
         except (CaptureError, RecursionError) as error:
             reason = "it contains itself" if isinstance(error, RecursionError) else str(error)

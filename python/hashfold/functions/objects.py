@@ -100,9 +100,9 @@ def encode_annotation(writer: "ScriptWriter", annotation: Any, is_field: bool) -
     return encode_uncaptured(writer, f"the annotation of this {owner_name}")
 
 
-def encode_annotations(writer: "ScriptWriter", cls: type) -> str | None:
+def encode_annotations(writer: "ScriptWriter", owner: Any) -> str | None:
     try:
-        annotations = inspect.get_annotations(cls).items()
+        annotations = inspect.get_annotations(owner).items()
     except NameError:
         return encode_uncaptured(writer, "an annotation with an undefined name")
     entries = [f"{name!r}: {encode_annotation(writer, x, False)}" for name, x in annotations]
@@ -128,6 +128,49 @@ def encode_base(writer: "ScriptWriter", cls: Any, base: Any) -> str:
     return f"{writer.encode_value(base)}[{', '.join(parameters)}]"
 
 
+def call_without_subclass_hooks(bases: tuple[type, ...], create_class: Callable[[], Any]) -> Any:
+    """Runs in the sandbox. The captured values have the effects of `__init_subclass__` already."""
+    hooks = [(x, vars(x)["__init_subclass__"]) for x in bases if "__init_subclass__" in vars(x)]
+    for base, _ in hooks:
+        del base.__init_subclass__
+    cls = create_class()
+    for base, hook in hooks:
+        base.__init_subclass__ = hook  # type: ignore[method-assign]
+    return cls
+
+
+def declare_subclass(writer: "ScriptWriter", cls: type, expression: str) -> str:
+    """`expression` creates `cls`."""
+    captured_bases = filter(writer.find_variable, cls.__mro__[1:])
+    if bases := tuple(base for base in captured_bases if "__init_subclass__" in vars(base)):
+        function = writer.encode_value(call_without_subclass_hooks)
+        expression = f"{function}({writer.encode_value(bases)}, lambda: {expression})"
+    return writer.declare_variable(id(cls), cls, expression)
+
+
+def create_enumeration(name: str, bases: Any, members: Any, boundary: str | None) -> Any:
+    """Runs in the sandbox. The functional interface takes only one mixin."""
+
+    def add_members(namespace: Any) -> None:
+        namespace["__module__"] = "__main__"
+        for key, value in members:
+            namespace[key] = value
+
+    options = {"boundary": enum.FlagBoundary(boundary)} if boundary else {}
+    return types.new_class(name, bases, options, add_members)
+
+
+def encode_enumeration(writer: "ScriptWriter", cls: Any) -> str:
+    *mixins, base = cls.__bases__
+    members = tuple((name, item.value) for name, item in cls.__members__.items())
+    boundary = getattr(cls, "_boundary_", None)
+    if len(mixins) > 1 or boundary != getattr(base, "_boundary_", None):
+        arguments = cls.__name__, cls.__bases__, members, boundary and boundary.value
+        return writer.encode_call(writer.encode_value(create_enumeration), *arguments)
+    factory = functools.partial(base, type=mixins[0]) if mixins else base
+    return writer.encode_call(writer.encode_value(factory), cls.__name__, members)
+
+
 def declare_class(writer: "ScriptWriter", cls: Any) -> tuple[str, list[str]]:
     """Returns its variable, and the names of the members that it has already."""
     if issubclass(cls, enum.Enum):
@@ -137,13 +180,9 @@ def declare_class(writer: "ScriptWriter", cls: Any) -> tuple[str, list[str]]:
             raise CaptureError(
                 "its enumeration has __init__, __new__ or _missing_; see use_packages"
             )
-        *mixins, base = cls.__bases__
-        members = tuple((name, item.value) for name, item in cls.__members__.items())
-        factory = functools.partial(base, type=mixins[0]) if mixins else base
-        expression = writer.encode_call(writer.encode_value(factory), cls.__name__, members)
         own_names = [name for name in vars(cls) if re.fullmatch(r"_[^_]\w*_", name)]
         known_names = [*cls.__members__, *own_names, "__new__"]
-        return writer.declare_variable(id(cls), cls, expression), known_names
+        return declare_subclass(writer, cls, encode_enumeration(writer, cls)), known_names
     if cls.__bases__ == (tuple,) and hasattr(cls, "_fields"):
         defaults = tuple(cls._field_defaults.values())
         factory = functools.partial(collections.namedtuple, defaults=defaults)
@@ -153,8 +192,7 @@ def declare_class(writer: "ScriptWriter", cls: Any) -> tuple[str, list[str]]:
         raise CaptureError(f"it has the metaclass {type(cls).__name__}; see use_packages")
     bases = "".join(f"{encode_base(writer, cls, base)}, " for base in cls.__bases__)
     expression = f"types.new_class({cls.__name__!a}, ({bases}))"
-    # A base may have named the class, which then has a variable already.
-    variable = writer.find_variable(cls) or writer.declare_variable(id(cls), cls, expression)
+    variable = declare_subclass(writer, cls, expression)
     if "__dataclass_fields__" not in vars(cls):
         return variable, []
     fields = {name: cls.__dataclass_fields__[name] for name in inspect.get_annotations(cls)}
@@ -163,9 +201,9 @@ def declare_class(writer: "ScriptWriter", cls: Any) -> tuple[str, list[str]]:
         if field._field_type is not dataclasses._FIELD_CLASSVAR:  # type: ignore[attr-defined]
             options = {key: getattr(field, key) for key in FIELD_OPTIONS}
             options = {k: item for k, item in options.items() if type(item) is not MISSING_TYPE}
-            factory = writer.encode_value(functools.partial(dataclasses.field, **options))
+            function = writer.encode_value(functools.partial(dataclasses.field, **options))
             metadata = encode_metadata(writer, field.metadata)
-            writer.statements.append(f"{variable}.{name} = {factory}(metadata={metadata})")
+            writer.statements.append(f"{variable}.{name} = {function}(metadata={metadata})")
             annotations[name] = object if field in dataclasses.fields(cls) else dataclasses.InitVar
     options = {name: getattr(cls.__dataclass_params__, name) for name in DATACLASS_OPTIONS}
     decorator = writer.encode_value(functools.partial(dataclasses.dataclass, **options))
@@ -182,18 +220,66 @@ def declare_class(writer: "ScriptWriter", cls: Any) -> tuple[str, list[str]]:
     return variable, []
 
 
+def find_library_method(writer: "ScriptWriter", cls: type, name: str, member: Any) -> str | None:
+    """An expression for a method of a library that the body of `cls` may have assigned."""
+    if issubclass(cls, enum.Enum):
+        # The metaclass assigns these itself.
+        is_default = member is getattr(cls.__bases__[-1], name, None)
+        bases = (base for base in cls.__mro__[1:] if not writer.is_library_class(base))
+        if name == "__reduce_ex__" or (is_default and all(name not in vars(x) for x in bases)):
+            return None
+        if getattr(member, "__module__", None) == "enum" and "<" not in member.__qualname__:
+            return f"import_module('enum').{member.__qualname__}"
+    if isinstance(member, BUILTIN_METHOD_TYPES):
+        return f"{writer.encode_value(member.__objclass__)}.{member.__name__}"
+    return None
+
+
+def assign_member(writer: "ScriptWriter", cls: type, name: str, member: Any) -> None:
+    variable = writer.find_variable(cls)
+    if not (IMPLICIT_MEMBERS.fullmatch(name) or is_generated(member)):
+        writer.path.append(name)
+        writer.statements.append(f"{variable}.{name} = {writer.encode_value(member)}")
+        if isinstance(member, functools.cached_property):
+            writer.statements.append(f"vars({variable})[{name!r}].attrname = {name!r}")
+        writer.path.pop()
+    elif expression := find_library_method(writer, cls, name, member):
+        writer.statements.append(f"{variable}.{name} = {expression}")
+
+
+def assign_members(writer: "ScriptWriter", cls: type, is_selected: Callable[[Any], bool]) -> None:
+    """Assigns the selected members that `cls` still lacks."""
+    while selected := [item for item in writer.pending_members[cls] if is_selected(item[1])]:
+        name, member = selected[0]
+        writer.pending_members[cls] = [x for x in writer.pending_members[cls] if x[0] != name]
+        writer.active_members.append((cls, name, member))
+        assign_member(writer, cls, name, member)
+        writer.active_members.pop()
+
+
+def complete_methods(writer: "ScriptWriter", cls: type) -> None:
+    """A method may name an instance or a subclass of `cls`, whose creation needs the others."""
+    for owner, name, member in writer.active_members:
+        # A function has its variable before the values that it names.
+        if owner in cls.__mro__ and (variable := writer.find_variable(member)):
+            statement = f"{writer.find_variable(owner)}.{name} = {variable}"
+            writer.statements += [] if statement in writer.statements else [statement]
+    for base in (base for base in cls.__mro__ if base in writer.pending_members):
+        assign_members(writer, base, lambda member: hasattr(type(member), "__get__"))
+
+
 def encode_class(writer: "ScriptWriter", cls: type) -> str:
+    for base in cls.__bases__:
+        if not writer.is_library_class(base):
+            writer.encode_value(base)
+            complete_methods(writer, base)
+    # A base may have named the class.
+    if variable := writer.find_variable(cls):
+        return variable
     variable, known_names = declare_class(writer, cls)
-    for name, member in list(vars(cls).items()):
-        if not (name in known_names or IMPLICIT_MEMBERS.fullmatch(name) or is_generated(member)):
-            writer.path.append(name)
-            writer.statements.append(f"{variable}.{name} = {writer.encode_value(member)}")
-            if isinstance(member, functools.cached_property):
-                writer.statements.append(f"vars({variable})[{name!r}].attrname = {name!r}")
-            writer.path.pop()
-        elif isinstance(member, BUILTIN_METHOD_TYPES) and not issubclass(cls, enum.Enum):
-            owner = writer.encode_value(member.__objclass__)
-            writer.statements.append(f"{variable}.{name} = {owner}.{member.__name__}")
+    writer.pending_members[cls] = [item for item in vars(cls).items() if item[0] not in known_names]
+    assign_members(writer, cls, lambda _: True)
+    del writer.pending_members[cls]
     for name in ("__match_args__", "__slots__"):
         if type(vars(cls).get(name)) in (list, str, tuple):
             writer.statements.append(f"{variable}.{name} = {writer.encode_value(vars(cls)[name])}")
@@ -257,6 +343,7 @@ def encode_instance(writer: "ScriptWriter", value: Any) -> str:
     """Follows the protocol of `pickle`."""
     kind = type(value)
     class_expression = writer.encode_value(kind)
+    complete_methods(writer, kind)
     if isinstance(value, enum.Enum):
         return writer.encode_call(class_expression, value.value)
     try:

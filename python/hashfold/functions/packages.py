@@ -16,7 +16,7 @@ from packaging.requirements import InvalidRequirement, Requirement
 from packaging.utils import canonicalize_name
 
 from hashfold.errors import InvalidInputError, UnsupportedOperationError
-from hashfold.functions import runtime
+from hashfold.functions import numeric_checks, runtime
 from hashfold.graph import Graph, Node, StrPath
 
 MOUNT_DIRECTORY = "/packages"
@@ -43,6 +43,12 @@ for path in sorted(pathlib.Path("/out").rglob("*.py")):
     name = str(path).replace("/out", "{MOUNT_DIRECTORY}", 1)
     py_compile.compile(str(path), dfile=name, invalidation_mode=mode, quiet=2)
 """
+# The user's own package gets the client's integer types, as a captured function does.
+LOCAL_COMPILER_SCRIPT = f"""\
+{numeric_checks.PROLOGUE}import importlib.machinery, pathlib, py_compile, zipfile
+loader = importlib.machinery.SourceFileLoader
+loader.source_to_code = lambda _, source, path, *arguments, **options: compile(source, path, "exec")
+{COMPILER_SCRIPT}"""
 PROLOGUE = f"""\
 import os, sys
 sys.path += ["{MOUNT_DIRECTORY}/" + name for name in sorted(os.listdir("{MOUNT_DIRECTORY}"))]
@@ -237,10 +243,14 @@ def mount_packages(graph: Graph, packages: Iterable[Package]) -> dict[str, Node]
     nodes, mounts = _package_nodes.setdefault(graph, {}), {}
     for package in packages:
         if package not in nodes:
+            is_local = is_local_package(package.name)
+            script = LOCAL_COMPILER_SCRIPT if is_local else COMPILER_SCRIPT
             inputs = {
                 "archive": graph.add_bytes(package.archive),
-                "script": graph.add_bytes(COMPILER_SCRIPT.encode()),
+                "script": graph.add_bytes(script.encode()),
             }
+            if is_local:
+                inputs["checks"] = numeric_checks.add_checks(graph)
             runtime_nodes = runtime.add_runtime(graph)
             count = sum(other.name == package.name for other in nodes)
             nodes[package] = graph.add_step(

@@ -21,4 +21,8 @@ def wrap_attribute(owner: Any, name: str, wrapper: Callable[..., Any]) -> None:
             raise RuntimeError(f"{owner} has an unexpected layout")
         words[TYPE_FLAGS_INDEX] &= ~IMMUTABLE_TYPE_FLAG
     original = getattr(owner, name)
-    setattr(owner, name, functools.update_wrapper(wrapper(original), original))
+    replacement = functools.update_wrapper(wrapper(original), original)
+    # `pickle` finds a function by its module, and a compiled method has none to copy.
+    if isinstance(owner, type):
+        replacement.__module__ = owner.__module__
+    setattr(owner, name, replacement)

@@ -87,7 +87,8 @@ def widen_silent_operators() -> None:
     wrap_attribute = sys.modules["hashfold.functions.wrapping"].wrap_attribute
     operators = [(np.bool, "__add__"), (np.bool, "__radd__")]
     owners = (np.bool, np.int8, np.int16, np.intc, np.uint8, np.uint16, np.uintc)
-    operators += [(owner, name) for owner in owners for name in ("__lshift__", "__rlshift__")]
+    names = ("__lshift__", "__rlshift__", "__pow__", "__rpow__")
+    operators += [(owner, name) for owner in owners for name in names]
     for owner, name in operators:
         wrap_attribute(owner, name, functools.partial(wrap_narrow_operator, name))
 
