@@ -45,13 +45,13 @@ impl Retention {
         else {
             return Ok(());
         };
-        let keys = Vec::from_iter(outputs.iter().map(|output| output.key));
+        let keys = Vec::from_iter(outputs.iter().flat_map(|output| output.keys));
         let records = self.replication.read_step_records(&keys, Effort::Thorough).await;
         let mut hashes = Set::from_iter(outputs.iter().map(|output| output.hash));
         self.run_in_place(keys.len(), || {
             let mut payments = Payments::new(self, entry.spec.tenant);
-            for (output, record) in outputs.iter().zip(&records) {
-                if record.as_ref().is_some_and(|record| payments.is_paid(record)) {
+            for (output, records) in outputs.iter().zip(records.chunks(2)) {
+                if records.iter().flatten().any(|record| payments.is_paid(record)) {
                     hashes.remove(&output.hash);
                 }
             }

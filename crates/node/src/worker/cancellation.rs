@@ -10,8 +10,9 @@ pub(super) type ReportGuard = tokio::sync::OwnedRwLockReadGuard<()>;
 
 /// A value that this node has granted to a job's tenant before it reported the step.
 pub(crate) struct GrantedOutput {
-    /// Of the step's last reduction.
-    pub key: Hash,
+    /// The step's computation hash and the key of its last reduction. A selection has no price, so
+    /// only the first shows that it was paid for.
+    pub keys: [Hash; 2],
     pub hash: Hash,
 }
 

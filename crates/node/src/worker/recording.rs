@@ -352,8 +352,11 @@ impl Worker {
             let results = persisting.await;
             if may_grant.peek() == Some(&true) {
                 let outputs = indexes.iter().filter_map(|index| {
-                    let CompletedStep { key, finished, .. } = &steps[*index];
-                    Some(GrantedOutput { key: *key, hash: finished.outcome.get_value()?.hash })
+                    let CompletedStep { key, computation, tail_calls, finished, .. } =
+                        &steps[*index];
+                    let first_key = tail_calls.first().map_or(*key, |call| call.key);
+                    let keys = [computation.unwrap_or(first_key), *key];
+                    Some(GrantedOutput { keys, hash: finished.outcome.get_value()?.hash })
                 });
                 self.add_granted_outputs(job, outputs);
             }

@@ -6,6 +6,7 @@ use crate::harness::{TENANT, create_step, parse_graph};
 use crate::partitioned_jobs::partition_every_job;
 use hashfold_model::Kind;
 use hashfold_node::{AnswerStatus, JobOptions, JobState, NodeOptions};
+use serde_json::json;
 use std::time::Duration;
 use tokio::time::sleep;
 
@@ -53,6 +54,28 @@ async fn cancelled_job_pays_for_each_readable_output() {
 #[tokio::test(start_paused = true)]
 async fn cancelled_partitioned_job_pays_for_each_readable_output() {
     assert_readable_outputs_are_paid(partition_every_job).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn cancelled_job_keeps_a_finished_selection() {
+    for configure in [partition_every_job as fn(&mut _), |_| {}] {
+        let (mut cluster, engines) = start_faulty_cluster(configure).await;
+        set_refusal(&engines, |request| request.application.args[0] == "sum");
+        let graph = parse_graph(&[
+            cluster.upload_module("toolbox").await,
+            create_step("unfinished", "toolbox", "sum", &[]),
+            create_step("source", "toolbox", "echo 0123456789", &[]),
+            json!({"name": "selection", "select": "source", "offset": 2, "length": 5}),
+        ]);
+        let job = cluster.submit_graph(&graph, JobOptions::default()).await;
+        let (gateway, hash) = (cluster.get_gateway(), Kind::Blob.hash_bytes(b"23456"));
+        sleep(Duration::from_secs(5)).await;
+        assert!(is_readable(gateway, hash).await, "the selection has not finished");
+        gateway.jobs.cancel_job(TENANT, job).await.unwrap();
+        assert_eq!(cluster.wait_for_report(job).await.status.totals.execution_count, 1);
+        sleep(Duration::from_secs(10)).await;
+        assert!(is_readable(gateway, hash).await);
+    }
 }
 
 #[tokio::test(start_paused = true)]
