@@ -26,7 +26,8 @@ The script then passed all 150 attempts.
 
 ## Test
 
-`execution_is_charged_only_once_it_can_be_sampled` in `crates/scheduler/src/progress/tests/claims.rs`.
+`execution_is_charged_only_once_it_can_be_sampled` in `crates/scheduler/src/progress/tests/claims.rs`, and
+`steps_that_a_cancelled_job_reported_before_their_inputs_are_sampled` in `crates/node/tests/cluster/sampled_checks.rs`.
 
 ## Cost
 

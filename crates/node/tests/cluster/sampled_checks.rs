@@ -1,14 +1,18 @@
 //! A share of a job's executions is repeated after it has finished.
 
 use crate::deletion::delete_object;
-use crate::faulty_engine::{FaultyEngine, set_corruption, set_refusal, start_faulty_cluster};
+use crate::faulty_engine::{
+    FaultyEngine, set_corruption, set_refusal, start_faulty_cluster, start_faulty_nodes,
+};
 use crate::harness::{Cluster, TENANT, create_step, parse_graph};
 use crate::invalidation::{wait_for_faults, wait_until};
+use crate::partitioned_jobs::partition_every_job;
 use crate::recording_engine::RecordingEngine;
 use crate::recursion::{create_fibonacci_step, upload_fibonacci};
 use hashfold_control::{Command, ReviewCommand};
 use hashfold_model::{CodeVariant, JobId, Kind};
 use hashfold_node::{DeletionStatus, JobOptions, JobState};
+use hashfold_transport::simulated::Conditions;
 use serde_json::{Value, json};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, atomic::Ordering::Relaxed};
@@ -111,6 +115,51 @@ async fn executions_that_a_stopped_job_never_settled_are_sampled_by_the_next() {
         wait_until(|| control.list_sampled_jobs().is_empty()).await;
         let checked = engines.iter().flat_map(|e| e.checked_commands.lock().unwrap().clone());
         assert_eq!(BTreeSet::from_iter(checked).len(), 1000, "ending = {ending}");
+    }
+}
+
+/// Reordered packets let a step's report arrive before that of its input.
+#[tokio::test(start_paused = true)]
+async fn steps_that_a_cancelled_job_reported_before_their_inputs_are_sampled() {
+    const WIDTH: usize = 40;
+    const STEP_COUNT: usize = 10 * WIDTH;
+    let configure = |options: &mut _| {
+        partition_every_job(options);
+        options.check_rate = 1.0;
+    };
+    let (mut cluster, engines) = start_faulty_nodes(7, configure).await;
+    let module = cluster.upload_module("toolbox").await;
+    let max_delay = Duration::from_millis(20);
+    cluster.network.set_conditions(Conditions { max_delay, ..Conditions::default() });
+    for execution_count in (20..STEP_COUNT as u64 / 2).step_by(20) {
+        let mut lines = vec![module.clone()];
+        for index in 0..STEP_COUNT {
+            let select_input = |edge: u8| {
+                let hash = Kind::Blob.hash_bytes(format!("{index} {edge}").as_bytes());
+                ((index / WIDTH - 1) * WIDTH + hash.select_range(WIDTH)).to_string()
+            };
+            let inputs = Vec::from_iter((0..2).filter(|_| index >= WIDTH).map(select_input));
+            let (name, command) = (index.to_string(), format!("sum {execution_count} {index}"));
+            let inputs = Vec::from_iter(inputs.iter().map(String::as_str));
+            lines.push(create_step(&name, "toolbox", &command, &inputs));
+        }
+        let target_count = cluster.sum_loads(|load| load.execution_count) + execution_count;
+        let job = cluster.submit_graph(&parse_graph(&lines), JobOptions::default()).await;
+        while cluster.sum_loads(|load| load.execution_count) < target_count {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        let node = cluster.get_gateway().clone();
+        node.jobs.cancel_job(TENANT, job).await.unwrap();
+        cluster.wait_for_report(job).await;
+        cluster.run_checked(&lines).await;
+        node.control().wait_for_read_barrier().await.unwrap();
+        wait_until(|| node.control().list_sampled_jobs().is_empty()).await;
+        let checked = engines.iter().flat_map(|e| e.checked_commands.lock().unwrap().split_off(0));
+        assert_eq!(
+            BTreeSet::from_iter(checked).len(),
+            STEP_COUNT,
+            "execution_count = {execution_count}"
+        );
     }
 }
 
