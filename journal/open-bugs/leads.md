@@ -74,5 +74,3 @@ Each was seen at most once, or found by reading.
 - After an upgrade with an unacknowledged loss, some deleted objects answer `lost`. If three drained nodes of `c489607` stay down after the upgrade, backups stall and misses are `unavailable`.
 - By reading, a reboot before a bucket restore has founded its cluster invalidates the permit, so that the repeated command waits indefinitely. A local `cluster restore` may ignore removed nodes' copies.
 - `--take-over` on a node that is no founder exits with a misleading error about an earlier restore.
-- `awaits_do_not_wait_for_a_node_that_is_marked_down` allows 20 s for 10 jobs of depth 12. The script that it replaced allowed 15 s for 30 jobs of depth 20.
-  `awaited_steps_are_shared_and_unused_thunks_are_not` omits its script's `receipt`.

@@ -62,6 +62,8 @@ pub struct LazyLimits {
     /// The blob that lists them.
     pub table: Handle,
     pub holder: NodeIndex,
+    /// Shares have lifted some limits, so the graph alone does not determine the table.
+    pub has_unlimited_steps: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

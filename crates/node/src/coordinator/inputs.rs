@@ -1,18 +1,19 @@
 //! Finds what a run starts from: recorded outcomes, and the holders of stored objects.
 
 use super::driver::{Event, RunDriver};
+use super::free_steps::FreeSteps;
 use super::{Coordinator, Takeover};
 use crate::billing::{Ownership, Payments};
 use crate::logging::LogError;
 use crate::rpc::partitions::LocatedInputs;
 use crate::services::{PendingParts, Services};
-use crate::storage::{SharedJob, is_shared_step};
 use futures::future::{FutureExt, join_all};
 use hashfold_model::{
-    DiagnosticBudget, Graph, Hash, Kind, Location, Map, Object, StepIndex, StepRecord,
+    DiagnosticBudget, Graph, Hash, Kind, Limits, Location, Map, Object, StepIndex, StepRecord,
 };
 use hashfold_scheduler::{
-    LazyLimits, Progress, ROOT_PARTITION, RecordSummary, RunContext, Topology, mark_ancestors,
+    LazyLimits, Progress, ROOT_PARTITION, RecordSummary, RunContext, StepResolution, Topology,
+    mark_ancestors,
 };
 use std::{sync::Arc, time::Duration};
 
@@ -61,7 +62,7 @@ impl Coordinator {
     ) -> Progress {
         let seed = self.create_serial().wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(32);
         self.run_in_place(graph.step_count(), || {
-            let lazy_limits = self.cache_lazy_thunks(&graph, &hashes, &context);
+            let lazy_limits = self.cache_lazy_thunks(&graph, &hashes, &context, &[]);
             let context = RunContext { lazy_limits, ..context };
             let planning = (self.index, self.options.placement, seed);
             let mut progress = Progress::with_topology(
@@ -99,12 +100,13 @@ impl Coordinator {
     }
 
     /// Stores the descriptions that procedures receive unevaluated, for the nodes that await them.
-    /// Returns the run's [`RunContext::lazy_limits`].
+    /// Returns the run's [`RunContext::lazy_limits`], which has no limits for the sorted `unlimited_steps`.
     fn cache_lazy_thunks(
         &self,
         graph: &Graph,
         hashes: &[Hash],
         context: &RunContext,
+        unlimited_steps: &[StepIndex],
     ) -> Option<LazyLimits> {
         let lazy_steps = list_lazy_steps(graph);
         for step in lazy_steps.iter().copied() {
@@ -114,11 +116,18 @@ impl Coordinator {
             return context.lazy_limits;
         }
         let has_first_limits = |step| graph.get_limits(step) == graph.get_limits(0);
-        if lazy_steps.is_empty() || (0..graph.step_count() as StepIndex).all(has_first_limits) {
+        let has_unlimited_steps = !unlimited_steps.is_empty();
+        if lazy_steps.is_empty()
+            || !has_unlimited_steps && (0..graph.step_count() as StepIndex).all(has_first_limits)
+        {
             return None;
         }
-        let describe = |step| (hashes[step as usize], graph.get_limits(step).to_bounded());
-        Some(self.cache_limits_table(lazy_steps.into_iter().map(describe).collect()))
+        let describe = |step| match unlimited_steps.binary_search(&step) {
+            Ok(_) => (hashes[step as usize], Limits::UNBOUNDED),
+            Err(_) => (hashes[step as usize], graph.get_limits(step).to_bounded()),
+        };
+        let table = self.cache_limits_table(lazy_steps.into_iter().map(describe).collect());
+        Some(LazyLimits { table, holder: self.index, has_unlimited_steps })
     }
 
     /// Looks up the computation hashes of the steps that satisfy `is_needed`.
@@ -140,43 +149,52 @@ impl Coordinator {
     ) -> PendingParts<RecordSummary> {
         let steps: Vec<StepIndex> =
             (0..hashes.len() as StepIndex).filter(|step| is_needed(*step)).collect();
-        if !self.may_have_shared_steps(context) {
+        if !self.may_have_free_steps(context) {
             return self.start_summary_reads(context, hashes, steps, Arc::default());
         }
         let (coordinator, context, hashes) = (self.clone(), context.clone(), hashes.clone());
         let reading = async move {
-            let jobs = coordinator.load_shared_jobs(&context).await;
-            let parts = coordinator.start_summary_reads(&context, &hashes, steps, jobs.into());
+            let computations = steps.iter().map(|step| hashes[*step as usize]).collect();
+            let free_steps = coordinator.load_free_steps(&context, computations).await;
+            let parts =
+                coordinator.start_summary_reads(&context, &hashes, steps, free_steps.into());
             join_all(parts).await.into_iter().flatten().collect()
         };
         vec![reading.boxed()]
     }
 
-    fn may_have_shared_steps(&self, context: &RunContext) -> bool {
-        !context.is_check && context.depth == 0 && self.storage.has_received_shares(context.tenant)
-    }
-
-    /// The jobs whose steps are free in the run of `context`.
-    async fn load_shared_jobs(&self, context: &RunContext) -> Vec<Arc<SharedJob>> {
-        if !self.may_have_shared_steps(context) {
-            return Vec::new();
-        }
-        // The submission has loaded them, so this fails only in an evaluation, after a takeover or without a majority.
-        let (jobs, result) = self.storage.load_reachable_shared_jobs(context.tenant).await;
-        result.log_error("load the shared jobs");
-        jobs
-    }
-
-    /// A nested run knows no share, and charges the shared steps that it evaluates by their resolved keys.
-    async fn exempt_shared_thunks(&self, progress: &mut Progress, jobs: &[Arc<SharedJob>]) {
+    /// Returns the run's free steps, and exempts the lazy ones. A nested run knows no share: it
+    /// executes those again, and charges them by their resolved keys.
+    async fn exempt_free_thunks(&self, progress: &mut Progress, is_new_run: bool) -> FreeSteps {
         let (graph, hashes) = (progress.graph().clone(), progress.hashes().clone());
-        let mut steps = self.run_in_place(hashes.len(), || list_lazy_steps(&graph));
-        steps.retain(|step| is_shared_step(jobs, &hashes[*step as usize]));
-        if !steps.is_empty() {
-            let (used, result) = self.storage.find_used_keys(&graph, &hashes, &steps).await;
-            result.log_error("list the keys of shared thunks");
-            progress.exempt_keys(used.keys.into_iter().collect());
+        let context = progress.context().clone();
+        let (mut steps, computations) = self.run_in_place(hashes.len(), || {
+            let lazy_steps = list_lazy_steps(&graph);
+            let may_execute = |step: &StepIndex| {
+                matches!(progress.get_resolution(*step), StepResolution::Pending)
+                    || lazy_steps.binary_search(step).is_ok()
+            };
+            let steps = (0..hashes.len() as StepIndex).filter(may_execute);
+            let computations = steps.map(|step| hashes[step as usize]).collect();
+            (lazy_steps, computations)
+        });
+        let free_steps = self.load_free_steps(&context, computations).await;
+        self.run_in_place(hashes.len(), || {
+            free_steps.retain_free_steps(&graph, &hashes, &mut steps)
+        });
+        if steps.is_empty() {
+            return free_steps;
         }
+        let (used, result) = self.storage.find_used_keys(&graph, &hashes, &steps).await;
+        result.log_error("list the keys of free thunks");
+        progress.exempt_keys(used.keys.into_iter().collect());
+        // The workers and owners of an adopted run keep its table.
+        if is_new_run && !context.is_partitioned {
+            let caching = || self.cache_lazy_thunks(&graph, &hashes, &context, &steps);
+            let lazy_limits = self.run_in_place(hashes.len(), caching);
+            progress.lift_lazy_limits(steps, lazy_limits);
+        }
+        free_steps
     }
 
     fn start_summary_reads(
@@ -184,7 +202,7 @@ impl Coordinator {
         context: &RunContext,
         hashes: &Arc<Vec<Hash>>,
         steps: Vec<StepIndex>,
-        shared_jobs: Arc<[Arc<SharedJob>]>,
+        free_steps: Arc<FreeSteps>,
     ) -> PendingParts<RecordSummary> {
         let (context, budget) = (context.clone(), Arc::new(DiagnosticBudget::default()));
         let keys = hashes.clone();
@@ -195,7 +213,7 @@ impl Coordinator {
                 let mut payments = Payments::new(services, context.tenant);
                 let mut summaries = Vec::with_capacity(records.len());
                 summaries.extend(records.into_iter().filter_map(|(step, record)| {
-                    let ownership = match is_shared_step(&shared_jobs, &keys[step as usize]) {
+                    let ownership = match free_steps.contains(&keys[step as usize]) {
                         true => Ownership::Paid,
                         false => payments.get_ownership(&record),
                     };
@@ -254,9 +272,10 @@ impl Coordinator {
         takeover: Option<&mut Takeover>,
     ) {
         let parts = join_all(lookups).await;
-        let shared_jobs = self.load_shared_jobs(progress.context()).await;
-        if !shared_jobs.is_empty() {
-            self.exempt_shared_thunks(progress, &shared_jobs).await;
+        let mut free_steps = FreeSteps::default();
+        if self.may_have_free_steps(progress.context()) {
+            let is_new_run = takeover.as_deref().is_none_or(Takeover::is_empty);
+            free_steps = self.exempt_free_thunks(progress, is_new_run).await;
         }
         let has_faults = self.control.subscribe_faults().borrow().count() > 0;
         let replayed_count = takeover.as_ref().map_or(0, |_| progress.graph().step_count());
@@ -274,9 +293,9 @@ impl Coordinator {
                 }
             }
             if self.control.get_shares().has_ever_received(progress.context().tenant) {
-                // A shared step is free even if its record is unreachable.
+                // A step stays free even if its record is unreachable.
                 for (step, hash) in (0..).zip(progress.hashes().clone().iter()) {
-                    if is_shared_step(&shared_jobs, hash) && !progress.is_import(step) {
+                    if free_steps.contains(hash) && !progress.is_import(step) {
                         progress.apply_payment(step);
                     }
                 }
@@ -335,11 +354,12 @@ impl RunDriver {
             self.pins.entry(*hash).or_insert_with(|| coordinator.store.pin(*hash));
         }
         let restoration = self.restoration.clone();
+        let unlimited_steps = self.progress.unlimited_lazy_steps().to_vec();
         self.spawn_event(async move {
             if !restoration.wait_for_progress().await {
                 tokio::time::sleep(delay).await;
             }
-            coordinator.cache_lazy_thunks(&graph, &hashes, &context);
+            coordinator.cache_lazy_thunks(&graph, &hashes, &context, &unlimited_steps);
             let holders = [coordinator.index][..].into();
             let locate_literal = |(index, object): (u32, Object)| {
                 (index, Location { handle: object.handle(), holders: Clone::clone(&holders) })

@@ -6,7 +6,7 @@
 use super::{Coordinator, NestedRequest, ThunkCache};
 use crate::types::Stop;
 use bytes::Bytes;
-use hashfold_model::{Hash, Limits, Location, Map, Object, Set, Thunk};
+use hashfold_model::{Handle, Hash, Limits, Location, Map, Object, Set, Thunk};
 use hashfold_replication::TransferMeter;
 use hashfold_scheduler::LazyLimits;
 use std::sync::{Arc, atomic::Ordering};
@@ -81,7 +81,7 @@ impl Coordinator {
     }
 
     /// `entries` has the computation hash and the limits of each lazy step.
-    pub(super) fn cache_limits_table(&self, mut entries: Vec<(Hash, Limits)>) -> LazyLimits {
+    pub(super) fn cache_limits_table(&self, mut entries: Vec<(Hash, Limits)>) -> Handle {
         entries.sort_unstable_by_key(|(hash, _)| hash.0);
         let mut bytes = Vec::with_capacity(ENTRY_BYTES * entries.len());
         for (hash, limits) in entries {
@@ -92,12 +92,12 @@ impl Coordinator {
         let object = Object::from_blob(bytes);
         let table = object.handle();
         self.store.insert_cached(object);
-        LazyLimits { table, holder: self.index }
+        table
     }
 
     pub(crate) async fn load_limits_table(
         &self,
-        LazyLimits { table: handle, holder }: LazyLimits,
+        LazyLimits { table: handle, holder, .. }: LazyLimits,
         cache: &ThunkCache,
         meter: &TransferMeter,
     ) -> Result<LimitsTable, Stop> {

@@ -6,6 +6,7 @@ mod channels;
 mod costly_values;
 mod culprits;
 mod driver;
+mod free_steps;
 mod group_writes;
 mod inputs;
 mod lazy_limits;

@@ -70,7 +70,10 @@ impl Coordinator {
         while let Some((node, mut runs)) = replies.next().await {
             runs.retain(|run| run.owner.epoch < epoch);
             let is_usable = |run: &&FoundRun| {
-                run.context.suspects == context.suspects && !run.context.requires_whole_costs
+                // Its workers may need a table of limits that depends on a share which has ended.
+                run.context.lazy_limits.is_none_or(|limits| !limits.has_unlimited_steps)
+                    && run.context.suspects == context.suspects
+                    && !run.context.requires_whole_costs
             };
             let get_root_id = |run: &FoundRun| run.id.with_partition(ROOT_PARTITION);
             let latest = runs.iter().filter(is_usable).max_by_key(|run| (run.owner.epoch, run.id));
@@ -213,6 +216,11 @@ impl RunDriver {
 }
 
 impl Takeover {
+    /// Whether it adopts no worker and no owner.
+    pub(super) fn is_empty(&self) -> bool {
+        self.replays.is_empty() && self.owners.is_none()
+    }
+
     /// Whether the step belongs to the partition of another owner.
     pub fn is_remote(&self, step: StepIndex) -> bool {
         self.owners.as_ref().is_some_and(|owners| owners.is_remote(step))

@@ -1,15 +1,18 @@
 //! What a share makes free, and what its recipient keeps.
 
 use crate::deletion::{create_directory, delete_object, get_hash, is_readable, put_objects};
-use crate::harness::{Cluster, TENANT, create_step, parse_graph};
+use crate::faulty_engine::{set_refusal, start_faulty_cluster};
+use crate::harness::{Cluster, TENANT, create_step, get_error, parse_graph};
 use crate::partitioned_jobs::partition_every_job;
 use hashfold_control::Share;
 use hashfold_model::{Hash, JobId, Object, TenantId};
-use hashfold_node::{AnswerStatus, JobError, JobOptions, RefUpdate};
+use hashfold_node::{Answer, AnswerStatus, JobError, JobOptions, RefUpdate, extract_ancestry};
 use hashfold_replication::StoreError;
 use serde_json::{Value, json};
 use std::time::Duration;
 use tokio::time::sleep;
+
+const BUDGET: u64 = 10;
 
 /// Another tenant uploads `objects`, runs `lines`, and shares that job with `TENANT`.
 async fn share_lines(cluster: &Cluster, objects: Vec<Object>, lines: &[Value]) -> Share {
@@ -32,6 +35,20 @@ async fn evaluate_step(cluster: &Cluster, tenant: TenantId, computation: Hash) -
     let jobs = &cluster.get_gateway().jobs;
     let scope = jobs.select_step_scope(tenant, computation).await.unwrap();
     jobs.verify_step(scope, computation, true).await.unwrap().status
+}
+
+/// The answers that a receipt for `computation` signs: its own, and those of its demands.
+async fn publish_receipt_steps(
+    cluster: &Cluster,
+    computation: Hash,
+) -> Result<Vec<Answer>, JobError> {
+    let jobs = &cluster.get_gateway().jobs;
+    let scope = jobs.select_step_scope(TENANT, computation).await?;
+    let (graph, step) = jobs.describe_step(scope, computation).await?;
+    let graph = extract_ancestry(&graph, step);
+    let (hashes, step) = (graph.compute_hashes(), graph.step_count() as u32 - 1);
+    let steps = Vec::from_iter([step].into_iter().chain(graph.iterate_demands(step)));
+    jobs.publish_steps(scope, graph, &steps, &hashes).await
 }
 
 fn create_awaiting_step(name: &str, thunks: &[&str]) -> Value {
@@ -57,9 +74,17 @@ async fn awaited_steps_are_shared_and_unused_thunks_are_not() {
         |cluster: &Cluster| cluster.get_gateway().control().get_tenant(owner).unwrap().totals.price;
     let (hashes, price) = (parse_graph(&lines).compute_hashes(), get_price(&cluster));
     assert_eq!(evaluate_step(&cluster, TENANT, hashes[0]).await, AnswerStatus::NotFound);
+    assert!(matches!(publish_receipt_steps(&cluster, hashes[0]).await, Err(JobError::NotFound)));
     for computation in &hashes[1..] {
         let status = evaluate_step(&cluster, TENANT, *computation).await;
         assert!(matches!(status, AnswerStatus::Ok(_)), "{computation}: {status:?}");
+        let answers = publish_receipt_steps(&cluster, *computation).await.unwrap();
+        assert!(
+            answers
+                .iter()
+                .any(|answer| answer.computation == *computation && answer.status == status)
+        );
+        assert!(answers.iter().all(|answer| answer.get_result().is_some()), "{answers:?}");
     }
     assert_eq!(get_price(&cluster), price);
     assert_eq!(count_executions(&mut cluster, &awaited_lines).await, 0);
@@ -131,6 +156,84 @@ async fn shared_step_that_the_recipient_awaits_is_free_until_the_share_ends() {
         cluster.get_gateway().retention.unshare_job(share, None).await.unwrap();
         assert_eq!(count_executions(&mut cluster, &create_lines("second")).await, 25);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn returned_output_stays_free_after_the_share_has_ended() {
+    let consumers = [
+        create_step("consumer", "toolbox", "sum 100", &["shared"]),
+        create_awaiting_step("consumer", &["shared"]),
+    ];
+    for configure in [partition_every_job as fn(&mut _), |_| {}] {
+        for consumer in &consumers {
+            let mut cluster = Cluster::start_with_options(5, configure).await;
+            let mut lines = vec![
+                cluster.upload_module("toolbox").await,
+                cluster.upload_module("recursion").await,
+                create_step("source", "toolbox", "sum 1", &[]),
+                create_step("shared", "toolbox", "sum 10", &["source"]),
+            ];
+            let share = share_lines(&cluster, Vec::new(), &lines).await;
+            assert_eq!(count_executions(&mut cluster, &lines).await, 0);
+            cluster.get_gateway().retention.unshare_job(share, None).await.unwrap();
+
+            lines.push(consumer.clone());
+            assert_eq!(count_executions(&mut cluster, &lines).await, 1, "{consumer}");
+            lines.push(create_step("variation", "toolbox", "sum 1000", &["source"]));
+            assert_eq!(count_executions(&mut cluster, &lines).await, 2, "no job returned source");
+        }
+    }
+}
+
+/// The first step costs several times `BUDGET`.
+async fn create_expensive_lines(cluster: &mut Cluster) -> Vec<Value> {
+    vec![
+        cluster.upload_module("toolbox").await,
+        cluster.upload_module("recursion").await,
+        create_step("source", "toolbox", "spin 10000000 echo 1", &[]),
+        create_step("shared", "toolbox", "sum 10", &["source"]),
+    ]
+}
+
+async fn submit_with_budget(cluster: &mut Cluster, lines: &[Value]) -> JobId {
+    let options = JobOptions { budget: Some(BUDGET), ..JobOptions::default() };
+    cluster.submit_graph(&parse_graph(lines), options).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn awaited_shared_step_spends_no_budget() {
+    let mut cluster = Cluster::start(5).await;
+    let mut lines = create_expensive_lines(&mut cluster).await;
+    share_lines(&cluster, Vec::new(), &lines).await;
+    lines.push(create_awaiting_step("output", &["shared"]));
+    let job = submit_with_budget(&mut cluster, &lines).await;
+    let report = cluster.wait_for_report(job).await;
+    cluster.assert_answers(&lines, &report);
+    assert_eq!(report.status.totals.execution_count, 1);
+
+    lines.push(create_step("own", "toolbox", "spin 10000000 echo 2", &["shared"]));
+    lines.push(create_awaiting_step("expensive", &["own"]));
+    let job = submit_with_budget(&mut cluster, &lines).await;
+    assert!(get_error(&cluster.wait_for_report(job).await, 1).contains("budget"));
+}
+
+/// The successor cannot rebuild the limits that the first coordinator gave the shared thunks.
+#[tokio::test(start_paused = true)]
+async fn awaiting_job_survives_its_coordinator_after_the_share_has_ended() {
+    let (mut cluster, engines) = start_faulty_cluster(|_| {}).await;
+    let mut lines = create_expensive_lines(&mut cluster).await;
+    let share = share_lines(&cluster, Vec::new(), &lines).await;
+    set_refusal(&engines, |request| request.application.args[0] == "try");
+    for index in 0..20 {
+        let salt = format!("salt-{index}");
+        lines.push(create_step(&salt, "toolbox", &format!("echo {salt}"), &[]));
+        lines.push(create_awaiting_step(&format!("output-{index}"), &["shared", &salt]));
+    }
+    let job = cluster.submit_graph(&parse_graph(&lines), JobOptions::default()).await;
+    cluster.get_gateway().retention.unshare_job(share, None).await.unwrap();
+    cluster.crash_node(0);
+    set_refusal(&engines, |_| false);
+    cluster.assert_answers(&lines, &cluster.wait_for_report(job).await);
 }
 
 #[tokio::test(start_paused = true)]

@@ -61,6 +61,20 @@ impl Progress {
         self.billing.exempt_keys = keys;
     }
 
+    /// `lazy_limits` has no limits for `steps`. Call it before the first assignment.
+    pub fn lift_lazy_limits(
+        &mut self,
+        steps: Vec<StepIndex>,
+        lazy_limits: Option<crate::LazyLimits>,
+    ) {
+        self.billing.unlimited_lazy_steps = steps;
+        self.dependencies.context.lazy_limits = lazy_limits;
+    }
+
+    pub fn unlimited_lazy_steps(&self) -> &[StepIndex] {
+        &self.billing.unlimited_lazy_steps
+    }
+
     pub fn revoke_implied_payments(&mut self) {
         self.dependencies.revoke_implied_payments();
     }

@@ -21,6 +21,8 @@ pub(super) struct Billing {
     pub adopted_blocks: Option<BlockStatements>,
     /// Free resolved keys, for `open_ledger`. A run that has any is not split.
     pub exempt_keys: Vec<Hash>,
+    /// The free steps that `RunContext::lazy_limits` leaves without limits, so that they spend no budget.
+    pub unlimited_lazy_steps: Vec<StepIndex>,
     /// The settled steps that are paid for.
     paid_step_count: u64,
 }

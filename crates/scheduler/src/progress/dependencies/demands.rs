@@ -14,11 +14,10 @@ const MAX_OVERRIDABLE_ABORT_COUNT: usize = 2;
 impl Dependencies {
     /// A run without limits repeats a step that has an outcome, and its other demands may never end.
     pub fn evaluates_all_demands(&self) -> bool {
-        let is_bounded = |step: &StepIndex| !self.graph.get_limits(*step).is_unbounded();
         self.context.depth > 0
             && !self.context.is_check
             && !self.steps.errors.is_empty()
-            && self.outputs.steps().first().is_some_and(is_bounded)
+            && self.has_bounded_output
     }
 
     /// The log of a step that exceeded a limit may show its inputs, whose reports may come later.

@@ -85,6 +85,8 @@ pub(super) struct Dependencies {
     pub logged_inputs: Vec<StepIndex>,
     /// Cleared when the run is split, or expects the report of a settled step.
     pub inherited: Option<manifest::InheritedSteps>,
+    /// Some output has limits.
+    has_bounded_output: bool,
     /// This many demanded steps, from the first, are known to have an outcome or an error.
     closed_demand_count: usize,
     deferred_faults: Map<StepIndex, DeferredFault>,
@@ -104,6 +106,7 @@ impl Dependencies {
     ) -> Self {
         Self {
             steps: StepTable::new(graph.clone(), &outputs),
+            has_bounded_output: outputs.iter().any(|step| !graph.get_limits(*step).is_unbounded()),
             outputs: Outputs::new(outputs),
             graph,
             hashes,
