@@ -190,7 +190,9 @@ impl Supervisor {
         let (applicant, seeds) = (self.create_applicant(mark.disk_nonce), self.list_seeds());
         self.publish_saved_tokens(&saved);
         let origin = Origin::Backup { cluster_id: saved.checkpoint.cluster_id };
-        let Some(copy) = MarkedCopy::new(self.shared.clone(), applicant.clone(), saved, mark)
+        let token_hash = self.options.operator_token_hash;
+        let Some(copy) =
+            MarkedCopy::new(self.shared.clone(), applicant.clone(), token_hash, saved, mark)
         else {
             return self.replace_damaged_log(random).await;
         };

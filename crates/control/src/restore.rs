@@ -3,6 +3,7 @@
 //! The operator marks each copy. The marked nodes find each other through their seeds, and never use
 //! an address from their logs. The *source* is the one with the newest log. Once it has heard from
 //! every member, it appends an entry with a new cluster ID, and the others join it as founders do.
+//! A source that was removed becomes a member again.
 //! If that is interrupted and all are marked again, the source is one that had joined.
 
 mod copy;
@@ -18,7 +19,7 @@ use crate::snapshot::copy_records;
 use crate::state::{Restore, RestoredDisk, State};
 use crate::{ControlError, Tuning};
 use futures::{StreamExt, stream};
-use hashfold_model::NodeIndex;
+use hashfold_model::{Hash, NodeIndex};
 use hashfold_transport::{FencingToken, Lane, Rpc};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -45,8 +46,10 @@ pub struct Participant {
 struct Offer {
     summary: CopySummary,
     token: FencingToken,
-    /// The node is a member that the others wait for, and its table has the checkpoint's records.
+    /// The node is not absent, may be a member, and its table has the checkpoint's records.
     can_be_source: bool,
+    /// False if the log has the node's own removal.
+    is_member: bool,
     absent_nodes: BTreeSet<NodeIndex>,
     record_counts: Option<Vec<u8>>,
 }
@@ -55,7 +58,7 @@ impl Offer {
     /// The highest is that of the source. As in an election, the newest log of a majority has every
     /// committed entry.
     fn get_rank(&self) -> impl Ord + use<> {
-        (self.can_be_source, self.summary.get_log_version(), self.summary.index)
+        (self.can_be_source, self.summary.get_log_version(), self.is_member, self.summary.index)
     }
 }
 
@@ -104,8 +107,9 @@ enum Blocker {
     #[error("node {0} has a newer or equal control log")]
     NewerCopy(NodeIndex),
     #[error(
-        "node {0} has a newer control log, but was removed or has a damaged table; to continue \
-         without its entries, mark all copies again with `hashfold cluster restore --without {0}`"
+        "node {0} has a newer control log, but its table is damaged, or it was removed and its \
+         admin-token holds no operator's token; to continue without its entries, mark all copies \
+         again with `hashfold cluster restore --without {0}`, and start it later"
     )]
     UnusableNewerCopy(NodeIndex),
     #[error("the copy of node {0} is from another cluster, or from another restore of this one")]
@@ -138,6 +142,7 @@ impl MarkedCopy {
     pub fn new(
         shared: Arc<Shared>,
         applicant: Applicant,
+        operator_token_hash: Option<Hash>,
         saved: SavedState,
         RestoreMark { absent_nodes, record_counts, .. }: RestoreMark,
     ) -> Option<Self> {
@@ -149,10 +154,13 @@ impl MarkedCopy {
         if !has_table {
             tracing::warn!("the control table is damaged, so this copy cannot be the source");
         }
-        let can_be_source = has_table
-            && members.contains(&applicant.index)
-            && !absent_nodes.contains(&applicant.index);
-        let offer = Offer { summary, token, can_be_source, absent_nodes, record_counts };
+        let is_member = members.contains(&applicant.index);
+        // A removed node needs an operator's consent, as in `Application::is_authorized`.
+        let is_authorized = is_member
+            || operator_token_hash
+                .is_some_and(|hash| checkpoint.is_operator_token_after(&entries, hash));
+        let can_be_source = has_table && is_authorized && !absent_nodes.contains(&applicant.index);
+        let offer = Offer { summary, token, can_be_source, is_member, absent_nodes, record_counts };
         Some(Self { shared, applicant, offer, members, checkpoint, entries })
     }
 
@@ -250,7 +258,12 @@ impl MarkedCopy {
     ) -> Result<State, ControlError> {
         let state = self.apply_entries(self.checkpoint.clone(), self.entries.clone()).await?;
         let outdated_nodes = self.list_outdated_nodes(&state, participants, tuning);
-        let disks = participants.iter().map(|participant| {
+        // The other nodes that are not members apply to the restored cluster.
+        let restored_participants = participants.iter().filter(|participant| {
+            let index = participant.applicant.index;
+            index == self.applicant.index || state.membership.members.contains_key(&index)
+        });
+        let disks = restored_participants.map(|participant| {
             let is_current = !outdated_nodes.contains(&participant.applicant.index);
             let offer = participant.offer.as_ref().filter(|_| is_current);
             let token = offer.map(|offer| offer.token);

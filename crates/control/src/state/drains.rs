@@ -55,7 +55,7 @@ impl State {
         }
     }
 
-    fn clear_drained(&mut self, node: NodeIndex) {
+    pub(super) fn clear_drained(&mut self, node: NodeIndex) {
         let drain = Arc::make_mut(&mut self.drains).entry(node).or_default();
         *drain = DrainState { generation: drain.generation + 1, ..DrainState::default() };
         if self.membership.members[&node].is_drained {

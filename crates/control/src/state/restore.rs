@@ -28,7 +28,7 @@ pub struct RestorePoint {
 }
 
 impl State {
-    /// The members in `restore.disks` become the voters. A member without a complete copy gets a new
+    /// The nodes in `restore.disks` become the voters. A member without a complete copy gets a new
     /// incarnation, so its data is repaired or reported as lost, like that of any replaced disk.
     pub(super) fn apply_restore(&mut self, restore: Restore, previous_position: Position) {
         let cluster_id = std::mem::replace(&mut self.cluster_id, restore.cluster_id);
@@ -46,6 +46,9 @@ impl State {
         let membership = self.edit_membership();
         // The leader begins it again. Ending it could remove the source.
         membership.transition = None;
+        let removed_disks =
+            disks.values().filter(|d| !previous.members.contains_key(&d.applicant.index));
+        membership.admit_learners(removed_disks.map(|disk| disk.applicant.clone()).collect());
         for (index, member) in &mut membership.members {
             let disk = disks.remove(index);
             if disk.as_ref().and_then(|disk| disk.token) != Some(member.get_fencing_token()) {
@@ -61,6 +64,10 @@ impl State {
                 member.descriptor.address.clear();
                 member.descriptor.endpoint.clear();
             }
+        }
+        // The copies of the other members may be older than the handoff that a mark confirms.
+        for (&index, _) in previous.members.iter().filter(|(_, member)| member.is_draining) {
+            self.clear_drained(index);
         }
         if self.membership.get_configuration() != previous.get_configuration() {
             self.placement_log_index = self.position.index;

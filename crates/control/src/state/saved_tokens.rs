@@ -42,6 +42,10 @@ impl State {
         self.apply_selected_commands(entries, affects_tokens).tokens
     }
 
+    pub(crate) fn is_operator_token_after(&self, entries: &[Entry], hash: Hash) -> bool {
+        self.clone().apply_selected_commands(entries, affects_tokens).is_operator_token(hash)
+    }
+
     pub(crate) fn compute_backup_settings(self, entries: &[Entry]) -> Option<BackupSettings> {
         let is_selected = |command: &Command| matches!(command, Command::SetBackup { .. });
         self.apply_selected_commands(entries, is_selected).backup.settings.clone()

@@ -298,6 +298,62 @@ async fn a_restore_does_not_wait_for_a_removed_member() {
     wait_until("node 5 serves", || cluster.get_control(5).is_ready()).await;
 }
 
+/// Copies nodes 0 to 4, publishes 0..10, and then removes and stops node 5, which has the newest log.
+async fn roll_back_to_copies_before_removal(seed: u64) -> Cluster {
+    let mut cluster = Cluster::start_tuned(6, seed, Tuning::default()).await;
+    (0..6).for_each(|node| cluster.crash_node(node));
+    let snapshots = Vec::from_iter((0..5).map(|node| cluster.disks[&node].take_snapshot()));
+    cluster.start_nodes(0..6).await;
+    cluster.wait_until_settled().await;
+    cluster.publish_range(0, 0..10).await;
+    cluster.propose(0, Command::Remove { node: 5 }).await.unwrap();
+    cluster.propose(0, Command::MarkDrained { node: 5 }).await.unwrap();
+    wait_until("node 5 is removed", || cluster.get_view(0).members().len() == 5).await;
+    sleep(Duration::from_secs(5)).await;
+    (0..6).for_each(|node| cluster.crash_node(node));
+    (0..).zip(&snapshots).for_each(|(node, snapshot)| cluster.disks[&node].roll_back(snapshot));
+    cluster.mark_for_restore(&[]).await;
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_removed_node_with_the_newest_log_is_the_source_and_stays_a_member() {
+    for seed in 0..12 {
+        let mut cluster = roll_back_to_copies_before_removal(seed).await;
+        cluster.start_nodes(0..6).await;
+        cluster.wait_until_settled().await;
+        sleep(Duration::from_secs(30)).await;
+        cluster.restart_all_nodes().await;
+        cluster.assert_published(0..10).await;
+        assert_eq!(cluster.get_control(0).get_voters().len(), 6, "seed = {seed}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_removed_node_is_the_source_only_with_an_operator_token() {
+    let mut cluster = roll_back_to_copies_before_removal(0).await;
+    let operator_token = cluster.operator_token.replace("unknown");
+    cluster.start_nodes(0..6).await;
+    cluster.assert_no_node_serves().await;
+    cluster.crash_node(5);
+    cluster.operator_token = operator_token;
+    cluster.start_node(5).await;
+    cluster.wait_until_settled().await;
+    cluster.assert_published(0..10).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_clears_the_mark_of_a_drained_member() {
+    let mut cluster = Cluster::start(6).await;
+    cluster.propose(0, Command::Drain { node: 5 }).await.unwrap();
+    cluster.propose(0, Command::MarkDrained { node: 5 }).await.unwrap();
+    assert!(cluster.get_control(0).find_drain_state((5, 0)).unwrap().is_marked);
+    cluster.mark_for_restore(&[]).await;
+    cluster.start_nodes(0..6).await;
+    cluster.wait_until_ready().await;
+    assert!(!cluster.get_control(0).find_drain_state((5, 0)).unwrap().is_marked);
+}
+
 /// The simulated network gives both clusters the same addresses, so only the ID separates them.
 #[tokio::test(start_paused = true)]
 async fn a_restored_minority_and_the_original_majority_ignore_each_other() {

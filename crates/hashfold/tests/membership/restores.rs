@@ -290,15 +290,25 @@ fn a_rolling_backup_is_restored_at_new_addresses_without_the_copies_of_its_seeds
 
 #[test]
 fn a_rolling_backup_has_the_uploads_of_nodes_that_are_removed_before_their_copy() {
+    check_backup_during_removals(&[&[0], &[1], &[2]], &[&[3]]);
+}
+
+#[test]
+fn a_rolling_backup_that_ends_with_a_removed_node_is_restored() {
+    check_backup_during_removals(&[&[0], &[1], &[2], &[3]], &[]);
+}
+
+/// Copies `earlier_groups`, removes and copies nodes 4 to 6, and copies `later_groups`.
+fn check_backup_during_removals(earlier_groups: &[&[usize]], later_groups: &[&[usize]]) {
     let cluster = Cluster::start(7);
     let hashes = put_blobs(&cluster, 0, 0..300);
-    create_backup(&cluster, &[&[0], &[1], &[2]]);
+    create_backup(&cluster, earlier_groups);
     for index in 4..7 {
         let path = cluster.get_node(index).data_directory;
         cluster.expect_success(&["cluster", "remove", &index.to_string()]);
         copy_directory(path.as_ref(), &cluster.workspace.get_path(format!("backup-{index}")));
     }
-    create_backup(&cluster, &[&[3]]);
+    create_backup(&cluster, later_groups);
     cluster.kill_all_nodes();
     let ports = list_new_seeds(&cluster, 7);
     let machines = Vec::from_iter((0..7).map(|index| {
