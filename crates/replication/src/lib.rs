@@ -83,10 +83,12 @@ impl Replication {
         reporter: Arc<dyn FaultReporter>,
     ) -> hashfold_store::Result<Self> {
         let placement_history = Mutex::new(PlacementHistory::new(view.borrow().clone()));
+        let stop_check_marker =
+            stripes::StopCheckMarker::open(disk.clone(), options.start_time_ms)?;
         let state = Arc::new(State {
             options,
             local_index: transport.get_local_index(),
-            stop_check_marker: stripes::StopCheckMarker::open(disk.clone())?,
+            stop_check_marker,
             step_table: RecordTable::open(disk.clone(), "step_records", &tasks)?,
             object_table: RecordTable::open(disk, OBJECT_TABLE_NAME, &tasks)?,
             transport,

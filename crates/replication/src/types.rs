@@ -12,6 +12,8 @@ use tokio::time::Instant;
 pub struct ReplicationOptions {
     /// Must differ at every start of a node.
     pub seed: u64,
+    /// The wall clock at the start, in milliseconds since the Unix epoch.
+    pub start_time_ms: u64,
     /// How long a node may be down before its replicas are copied elsewhere.
     pub repair_grace_period: Duration,
     /// The rate limit of each background task on an idle node. Under load it is an eighth.
@@ -39,6 +41,7 @@ impl ReplicationOptions {
     pub fn new(seed: u64) -> Self {
         Self {
             seed,
+            start_time_ms: 0,
             repair_grace_period: Duration::from_secs(60),
             repair_bytes_per_second: 128 << 20,
             scrub_interval: Duration::from_secs(7 * 24 * 3600),

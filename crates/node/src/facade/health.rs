@@ -35,8 +35,9 @@ impl Node {
     pub(crate) async fn handle_health_request(self, request: GetHealth) -> HealthReport {
         match request {
             GetHealth::Only => {}
-            GetHealth::ExpediteRepairs => {
-                self.replication.record_stop_check().await;
+            GetHealth::ExpediteRepairs => self.replication.expedite_repairs(),
+            GetHealth::RecordStopCheck { check_time_ms } => {
+                self.replication.record_stop_check(check_time_ms).await;
                 self.replication.expedite_repairs()
             }
             GetHealth::AcknowledgeMissingObjects => {

@@ -47,6 +47,10 @@ pub struct HealthSurvey {
 pub(crate) enum GetHealth {
     Only,
     ExpediteRepairs,
+    /// Also expedites repairs.
+    RecordStopCheck {
+        check_time_ms: u64,
+    },
     AcknowledgeMissingObjects,
 }
 
@@ -94,12 +98,18 @@ impl Maintenance {
         self.collect_reports(|| GetHealth::ExpediteRepairs).await
     }
 
+    /// Like [`Self::survey_and_expedite_repairs`], for `ok-to-stop`.
+    pub(super) async fn survey_for_stop_check(&self) -> HealthSurvey {
+        let check_time_ms = self.read_clock_ms();
+        self.collect_reports(|| GetHealth::RecordStopCheck { check_time_ms }).await
+    }
+
     /// The objects of a node that does not answer keep blocking `ok-to-stop`.
     pub(super) async fn acknowledge_missing_objects(&self) {
         self.collect_reports(|| GetHealth::AcknowledgeMissingObjects).await;
     }
 
-    async fn collect_reports(&self, create_request: fn() -> GetHealth) -> HealthSurvey {
+    async fn collect_reports(&self, create_request: impl Fn() -> GetHealth) -> HealthSurvey {
         let view = self.get_view();
         let nodes = view.members().iter().filter(|member| member.is_up).map(|member| member.index);
         let query_node = async |node: NodeIndex| {

@@ -49,7 +49,7 @@ impl Maintenance {
         if let Err(error) = synchronizing.await {
             return vec![format!("no majority confirms the list of members: {error}")];
         }
-        let survey = self.survey_and_expedite_repairs().await;
+        let survey = self.survey_for_stop_check().await;
         let voters = self.control.get_voters();
         let mut blockers = list_quorum_blockers(&survey, &voters, target);
         for member in survey.view.members() {

@@ -122,6 +122,7 @@ impl Services {
         let speed = Arc::new(speed::SpeedSensors::new(control.clone(), disk.clone(), check_signal));
         let replication = Replication::start(
             ReplicationOptions {
+                start_time_ms: options.clock.read_unix_ms(),
                 read_barrier,
                 storage_policy: Some(Arc::new(LoggedPolicy(control.clone()))),
                 tombstones,

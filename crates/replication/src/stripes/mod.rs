@@ -88,6 +88,7 @@ pub fn select_prompt_home(
 pub fn start_tasks(state: &Arc<State>) {
     server::register_handlers(state);
     backups::register_handlers(state);
+    state.tasks.spawn(backups::classify_restart(state.clone()));
     state.tasks.spawn(triggers::watch_placement(state.clone()));
     state.tasks.spawn(triggers::check_new_shards(state.clone()));
     state.tasks.spawn(reconciliation::run_reconciliations(state.clone()));

@@ -43,6 +43,7 @@ pub struct TestCluster {
     pub conflicts: Arc<ConflictLog>,
     pub options: ReplicationOptions,
     view: watch::Sender<Arc<ClusterView>>,
+    started_at: tokio::time::Instant,
 }
 
 impl TestCluster {
@@ -58,12 +59,17 @@ impl TestCluster {
             conflicts: Arc::default(),
             options,
             view: watch::Sender::new(Arc::new(ClusterView::new(1, members))),
+            started_at: tokio::time::Instant::now(),
         };
         for index in 0..node_count {
             let node = cluster.start_node(index, SimulatedDisk::new(index.into()));
             cluster.nodes.push(node);
         }
         cluster
+    }
+
+    pub fn read_clock_ms(&self) -> u64 {
+        self.started_at.elapsed().as_millis() as u64
     }
 
     fn start_node(&mut self, index: NodeIndex, disk: SimulatedDisk) -> TestNode {
@@ -77,6 +83,7 @@ impl TestCluster {
         view: watch::Receiver<Arc<ClusterView>>,
     ) -> TestNode {
         self.options.seed += 1;
+        self.options.start_time_ms = self.read_clock_ms();
         let tasks = Tasks::simulated();
         let store =
             ObjectStore::open(Arc::new(disk.clone()), ObjectStoreOptions::default(), &tasks);

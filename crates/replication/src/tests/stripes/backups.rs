@@ -9,7 +9,8 @@ impl TestCluster {
     /// Like `ok-to-stop`.
     pub(super) async fn check_stop(&self) {
         self.wait_until("all nodes are healthy", |c| c.count_unhealthy_nodes() == 0).await;
-        join_all(self.nodes.iter().map(|node| node.replication.record_stop_check())).await;
+        let time_ms = self.read_clock_ms();
+        join_all(self.nodes.iter().map(|node| node.replication.record_stop_check(time_ms))).await;
     }
 
     /// Stops `node` as the runbook does, and returns a copy of its disk.
@@ -90,6 +91,31 @@ async fn a_rolling_backup_has_the_data_of_nodes_that_drain_before_their_copy() {
         assert!(records.iter().all(|(key, _)| cluster.is_record_placed(TableId::Steps, key)));
         cluster.assert_fetchable_without_caches(&blobs).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rolling_restart_and_a_stop_check_each_expire_after_a_week() {
+    const DAY: Duration = Duration::from_secs(24 * 3600);
+    let is_node_1_copied = async |cluster: &TestCluster| {
+        sleep(Duration::from_secs(10)).await;
+        cluster.get_replication(0).state.may_backup_need_parts(&[1], 1).await
+    };
+    let mut cluster = start_cluster(5);
+    cluster.back_up_node(2).await;
+    assert!(!is_node_1_copied(&cluster).await);
+    for (day_count, is_expected_copied) in [(3, true), (3, true), (2, false)] {
+        (0..5).for_each(|node| cluster.crash_node(node));
+        sleep(day_count * DAY).await;
+        (0..5).for_each(|node| cluster.restart_node(node));
+        assert_eq!(is_node_1_copied(&cluster).await, is_expected_copied);
+    }
+
+    cluster.check_stop().await;
+    tokio::time::advance(8 * DAY).await;
+    cluster.restart_node(1);
+    assert!(!is_node_1_copied(&cluster).await);
+    cluster.back_up_node(1).await;
+    assert!(is_node_1_copied(&cluster).await);
 }
 
 #[tokio::test(start_paused = true)]

@@ -143,6 +143,72 @@ async fn a_rolling_backup_has_the_blobs_of_disks_that_are_replaced_before_or_aft
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_rolling_backup_has_the_blobs_after_new_disks_and_restarts_of_all_nodes() {
+    check_rolling_backup(async |cluster| {
+        for node in 0..8 {
+            cluster.wipe_node(node);
+            cluster.wait_until_confirmed(0).await;
+            cluster.check_stop().await;
+        }
+        for _ in 0..2 {
+            restart_all_nodes_after_stop_check(cluster).await;
+        }
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rolling_backup_has_the_blobs_if_all_nodes_restart_during_its_first_copy() {
+    let (options, policy) = create_options();
+    let mut cluster = TestCluster::start_with_options(17, options);
+    policy.lock().uploads = Layout::Replicas;
+    let blobs = cluster.upload_scattered_blobs(30).await;
+    cluster.check_stop().await;
+    let mut snapshots = vec![cluster.get_node(0).disk.take_snapshot()];
+    restart_all_nodes_after_stop_check(&mut cluster).await;
+    sleep(Duration::from_secs(10)).await;
+    for node in 1..17 {
+        // With node 0, five holders are copied, and eleven shards are too few.
+        if node == 5 {
+            policy.lock().uploads = Layout::Stripes;
+            policy.lock().converts_existing = true;
+            sleep(3 * GRACE_PERIOD).await;
+        }
+        snapshots.push(cluster.back_up_node(node).await);
+    }
+    cluster.restore_snapshots(&snapshots);
+    cluster.assert_fetchable_without_caches(&blobs).await;
+}
+
+async fn restart_all_nodes_after_stop_check(cluster: &mut TestCluster) {
+    cluster.check_stop().await;
+    sleep(Duration::from_secs(1)).await;
+    (0..17).for_each(|node| cluster.crash_node(node));
+    for node in 0..17 {
+        sleep(Duration::from_millis(300)).await;
+        cluster.restart_node(node);
+        // Like `ok-to-stop --wait`, which reaches the first nodes before the last ones start.
+        cluster.get_replication(0).record_stop_check(cluster.read_clock_ms()).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_conversion_frees_space_after_a_restart_of_all_nodes_without_a_rolling_restart() {
+    let (options, policy) = create_options();
+    let mut cluster = TestCluster::start_with_options(17, options);
+    policy.lock().uploads = Layout::Replicas;
+    let blobs = cluster.upload_scattered_blobs(10).await;
+    for _ in 0..2 {
+        restart_all_nodes_after_stop_check(&mut cluster).await;
+    }
+    cluster.check_stop().await;
+    policy.lock().uploads = Layout::Stripes;
+    policy.lock().converts_existing = true;
+    let is_converted = |c: &TestCluster| blobs.iter().all(|blob| c.is_stripe_placed(blob));
+    cluster.wait_until("no replica is left", is_converted).await;
+}
+
 /// Converts the blobs after eight copies and `inject_fault`.
 async fn check_rolling_backup(inject_fault: impl AsyncFn(&mut TestCluster)) {
     use Layout::{Replicas, Stripes};
