@@ -87,7 +87,7 @@ pub struct Launch<'a> {
     path: &'a Path,
     /// The nodes that are not ready yet, each with its process if this command started it.
     pending: BTreeMap<NodeIndex, Option<Child>>,
-    /// The nodes that start with data. Only one without can join at the index of a removed member.
+    /// The nodes that start with unmarked data, and so cannot join at the index of a removed member.
     restarted_nodes: Vec<NodeIndex>,
     /// The nodes' options for a restore from a bucket, which takes as long as its size requires.
     pub restore_arguments: Vec<String>,
@@ -185,7 +185,8 @@ impl<'a> Launch<'a> {
             directory.save()?;
         }
         if !stopped.is_empty() {
-            separate_relocated_cluster(self.path, &directory).await?;
+            let marked_nodes = separate_relocated_cluster(self.path, &directory).await?;
+            self.restarted_nodes.retain(|index| !marked_nodes.contains(index));
         }
         for node in directory.nodes.iter().filter(|node| stopped.contains(&node.index)) {
             self.pending.insert(node.index, spawn_node(&directory, node, &self.restore_arguments)?);

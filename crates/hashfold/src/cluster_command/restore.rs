@@ -2,6 +2,7 @@
 //! cluster when they start.
 
 use super::launch::{has_store, lock_directory};
+use super::process::assign_ports;
 use anyhow::{Context, Result, ensure};
 use hashfold_client::ClusterDirectory;
 use hashfold_control::{CopySummary, DirectoryCopy};
@@ -22,16 +23,34 @@ fn open_copy(data_directory: &Path) -> Result<Option<DirectoryCopy>> {
     open().with_context(|| format!("cannot open {}", data_directory.display()))
 }
 
+fn open_local_copy(
+    directory: &ClusterDirectory,
+    index: NodeIndex,
+) -> Result<Option<DirectoryCopy>> {
+    let path = directory.get_data_directory(index);
+    let copy = if has_store(directory, index) { open_copy(&path)? } else { None };
+    let Some(copy) = copy else { return Ok(None) };
+    let (path, found) = (path.display(), copy.summary.index);
+    ensure!(found == index, "data directory {path} belongs to node {found}, not {index}");
+    Ok(Some(copy))
+}
+
 fn open_local_copies(directory: &ClusterDirectory) -> impl Iterator<Item = Result<DirectoryCopy>> {
-    let open_node = |index| {
-        let path = directory.get_data_directory(index);
-        let Some(copy) = open_copy(&path)? else { return Ok(None) };
-        let (path, found) = (path.display(), copy.summary.index);
-        ensure!(found == index, "data directory {path} belongs to node {found}, not {index}");
-        Ok(Some(copy))
-    };
-    let nodes = directory.nodes.iter().filter(|node| has_store(directory, node.index));
-    nodes.filter_map(move |node| open_node(node.index).transpose())
+    directory.nodes.iter().filter_map(|node| open_local_copy(directory, node.index).transpose())
+}
+
+/// The copies of the nodes that have left `cluster.json`, but are members in one of `copies`. They were
+/// removed during a rolling backup, and may have data that the earlier copies lack.
+fn open_removed_copies(
+    directory: &ClusterDirectory,
+    copies: &[DirectoryCopy],
+    absent_nodes: &BTreeSet<NodeIndex>,
+) -> Result<Vec<DirectoryCopy>> {
+    let mut indexes = BTreeSet::from_iter(copies.iter().flat_map(|copy| &copy.members).copied());
+    indexes.retain(|index| {
+        !absent_nodes.contains(index) && directory.nodes.iter().all(|node| node.index != *index)
+    });
+    indexes.into_iter().filter_map(|index| open_local_copy(directory, index).transpose()).collect()
 }
 
 fn find_newest_copy<'a>(
@@ -97,13 +116,17 @@ pub async fn mark_data_directory(path: &Path, absent_nodes: BTreeSet<NodeIndex>)
 }
 
 pub async fn mark_local_cluster(path: &Path, absent_nodes: BTreeSet<NodeIndex>) -> Result<()> {
-    let directory = ClusterDirectory::open(path)?;
+    let mut directory = ClusterDirectory::open(path)?;
     let _lock = lock_directory(path)?;
     ensure!(!directory.is_running(), "some nodes are running; first run `hashfold cluster down`");
     let mut copies = open_local_copies(&directory).collect::<Result<Vec<_>>>()?;
     let late_copies =
         Vec::from_iter(copies.extract_if(.., |copy| absent_nodes.contains(&copy.summary.index)));
     ensure!(!copies.is_empty(), "no data directory in {} has a control log", path.display());
+    let removed_copies = open_removed_copies(&directory, &copies, &absent_nodes)?;
+    let removed_nodes = Vec::from_iter(removed_copies.iter().map(|copy| copy.summary.index));
+    assign_ports(&mut directory, &removed_nodes)?;
+    copies.extend(removed_copies);
     if let Some([first, second]) = find_unrelated_nodes(&copies) {
         anyhow::bail!("the copies of nodes {first} and {second} are from different clusters");
     }
@@ -117,15 +140,27 @@ pub async fn mark_local_cluster(path: &Path, absent_nodes: BTreeSet<NodeIndex>) 
     copies.iter_mut().try_for_each(add_record_counts)?;
     copies.extend(late_copies);
     mark_copies(&copies, &absent_nodes).await?;
+    if !removed_nodes.is_empty() {
+        directory.save()?;
+        eprintln!(
+            "Nodes {removed_nodes:?} have left {}, and return with their copies. Remove them again \
+             after `hashfold cluster ok-to-stop`.",
+            ClusterDirectory::MANIFEST
+        );
+    }
     eprintln!("Marked {} copies. `hashfold cluster up` starts the restored cluster.", copies.len());
     Ok(())
 }
 
 /// Gives a stopped local cluster a new ID if too few nodes have kept their ports to commit the moves of
-/// the others. Unless that loses nothing, it needs the operator's command.
-pub async fn separate_relocated_cluster(path: &Path, directory: &ClusterDirectory) -> Result<()> {
+/// the others. Unless that loses nothing, it needs the operator's command. Returns the nodes whose copies
+/// were already marked.
+pub async fn separate_relocated_cluster(
+    path: &Path,
+    directory: &ClusterDirectory,
+) -> Result<Vec<NodeIndex>> {
     if directory.is_running() {
-        return Ok(());
+        return Ok(Vec::new());
     }
     // A node reports its own error when it starts.
     let copies = Vec::from_iter(open_local_copies(directory).flatten());
@@ -176,5 +211,6 @@ pub async fn separate_relocated_cluster(path: &Path, directory: &ClusterDirector
              majority; to continue from the copies, run `hashfold cluster restore`"
         );
     }
-    Ok(())
+    let marked_copies = copies.iter().filter(|copy| copy.absent_nodes.is_some());
+    Ok(marked_copies.map(|copy| copy.summary.index).collect())
 }

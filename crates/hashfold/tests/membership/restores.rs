@@ -298,6 +298,34 @@ fn a_rolling_backup_that_ends_with_a_removed_node_is_restored() {
     check_backup_during_removals(&[&[0], &[1], &[2], &[3]], &[]);
 }
 
+#[test]
+fn a_local_restore_includes_only_the_nodes_that_were_removed_during_the_backup() {
+    let cluster = Cluster::start(8);
+    cluster.expect_success(&["cluster", "remove", "7"]);
+    // Updates the list of nodes, so that no restart adds one.
+    cluster.start_node(0, &[]);
+    let hashes = put_blobs(&cluster, 0, 0..300);
+    create_backup(&cluster, &[&[0], &[1], &[2]]);
+    for index in ["4", "5", "6"] {
+        cluster.expect_success(&["cluster", "remove", index]);
+    }
+    cluster.kill_all_nodes();
+    for index in 0..3 {
+        let path = cluster.get_node(index).data_directory;
+        std::fs::remove_dir_all(&path).unwrap();
+        std::fs::rename(cluster.workspace.get_path(format!("backup-{index}")), path).unwrap();
+    }
+    cluster.expect_success(&["cluster", "restore"]);
+    cluster.restart();
+    assert!(cluster.list_nodes().iter().map(|node| node.index).eq(0..7));
+    let options = cluster.get_client_options();
+    for hash in hashes {
+        let route = format!("GET /v1/objects/{hash}");
+        let send = || send_request(&options.endpoints[0], Some(&options.token), &route, b"");
+        wait_until(&route, || send().status == 200);
+    }
+}
+
 /// Copies `earlier_groups`, removes and copies nodes 4 to 6, and copies `later_groups`.
 fn check_backup_during_removals(earlier_groups: &[&[usize]], later_groups: &[&[usize]]) {
     let cluster = Cluster::start(7);
@@ -305,7 +333,8 @@ fn check_backup_during_removals(earlier_groups: &[&[usize]], later_groups: &[&[u
     create_backup(&cluster, earlier_groups);
     for index in 4..7 {
         let path = cluster.get_node(index).data_directory;
-        cluster.expect_success(&["cluster", "remove", &index.to_string()]);
+        let output = cluster.expect_success(&["cluster", "remove", &index.to_string()]);
+        assert!(output.stderr.contains("unless a rolling backup"), "{}", output.stderr);
         copy_directory(path.as_ref(), &cluster.workspace.get_path(format!("backup-{index}")));
     }
     create_backup(&cluster, later_groups);
