@@ -72,5 +72,3 @@ Each was seen at most once, or found by reading.
 - A worker that missed a cancellation removes its unpaid outputs only when it catches up. If it stops first, they stay readable until the sweep.
 - A stopped, drained node causes reports of under-replication for at least 25 s. With two nodes down and a third damaged, three to five repairs stayed pending.
 - After an upgrade with an unacknowledged loss, some deleted objects answer `lost`. If three drained nodes of `c489607` stay down after the upgrade, backups stall and misses are `unavailable`.
-- By reading, a reboot before a bucket restore has founded its cluster invalidates the permit, so that the repeated command waits indefinitely. A local `cluster restore` may ignore removed nodes' copies.
-- `--take-over` on a node that is no founder exits with a misleading error about an earlier restore.

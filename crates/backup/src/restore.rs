@@ -194,9 +194,7 @@ impl Restore {
             let problem = "was not restored, because this node belongs to an existing cluster";
             return Err(self.repository.create_error("", problem));
         };
-        if origin.url != self.repository.bucket.format_url("")
-            || self.takes_over && !origin.is_take_over
-        {
+        if origin.url != self.repository.bucket.format_url("") {
             let option = if origin.is_take_over { "with" } else { "without" };
             let problem = format!(
                 "was not restored, because this node belongs to an earlier restore from {}, {option} \
@@ -204,6 +202,12 @@ impl Restore {
                 origin.url
             );
             return Err(self.repository.create_error("", &problem));
+        }
+        if self.takes_over && !origin.is_take_over {
+            let problem = "was not taken over, because the first seed founded this cluster without \
+                --take-over, now or in an earlier restore; omit that option, or empty all data \
+                directories and pass it to the first seed";
+            return Err(self.repository.create_error("", problem));
         }
         if is_loader && state.is_restoring() {
             let lost_object_count = self.load_data(backup, origin).await?;

@@ -209,7 +209,7 @@ async fn start_cluster(
     process::assign_ports(&mut directory, &added)?;
     directory.slot_count = slot_count.or(directory.slot_count);
     let founds_cluster = is_new && !has_node_data(&directory);
-    if founds_cluster {
+    if founds_cluster || restore.is_founding_repeated(&directory) {
         restore.save_source(&directory)?;
         PermitFile::new(&directory.get_credentials()).create()?;
     }

@@ -48,6 +48,11 @@ impl PermitFile {
         write().with_context(|| format!("cannot write {}", self.0.display()))
     }
 
+    /// Whether no node has revoked the file, which may be invalid.
+    pub fn is_unused(&self) -> bool {
+        self.0.metadata().is_ok_and(|metadata| metadata.len() > 0)
+    }
+
     /// A permit that cannot be written cannot be revoked, and so is invalid.
     fn open_if_valid(&self) -> Option<File> {
         let file = File::options().read(true).write(true).open(&self.0).ok()?;

@@ -56,6 +56,15 @@ impl RestoreArguments {
         Ok(())
     }
 
+    /// Whether this command repeats one that ended before it had founded a cluster. A reboot in between
+    /// has invalidated its permit.
+    pub fn is_founding_repeated(&self, directory: &ClusterDirectory) -> bool {
+        self.restore_from.is_some()
+            && directory.read_restore_source().is_some()
+            && !directory.is_running()
+            && PermitFile::new(&directory.get_credentials()).is_unused()
+    }
+
     pub fn list_node_arguments(&self) -> Vec<String> {
         let url = self.restore_from.iter().map(|url| format!("--restore-from={url}"));
         url.chain(self.take_over.then(|| "--take-over".into())).collect()

@@ -498,6 +498,28 @@ fn a_restore_refuses_the_directories_of_an_earlier_one() {
         repeat_restore(options)
             .expect_invalid_input(&["an earlier restore", "without --take-over"]);
     }
+    repeat_restore(&[URL, "--take-over"]).expect_invalid_input(&["pass it to the first seed"]);
+}
+
+#[test]
+fn a_restore_is_repeated_after_a_reboot_before_its_founding() {
+    let bucket = Bucket::start();
+    let source = bucket.start_cluster(1);
+    let hash = put_bytes(&source, b"upload");
+    bucket.run_command(&source, &["backup", "start", URL]).expect_status(0);
+    wait_until_current(&source);
+    // This leaves what a reboot does: a store without a control log, and a permit of another boot.
+    let restored = bucket.restore_cluster(&source, 1, &[URL]);
+    restored.kill_all_nodes();
+    let store_path = restored.workspace.get_path("cluster/node-0/store");
+    std::fs::remove_dir_all(&store_path).and_then(|()| std::fs::create_dir(&store_path)).unwrap();
+    std::fs::remove_file(restored.workspace.get_path("cluster/restore-finished")).unwrap();
+    restored
+        .workspace
+        .write_file("cluster/credentials/founding-permit", "inode 1, created 1, boot 1\n");
+
+    bucket.run_command(&restored, &["cluster", "up", "--restore-from", URL]).expect_status(0);
+    assert_eq!(restored.expect_success(&["get", &hash]).stdout, b"upload");
 }
 
 #[test]
