@@ -16,46 +16,46 @@ use std::process::Command;
 const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/upgrade");
 const FORMAT_FILE: &str = "format.hashfold-store-6";
 
-/// Declares a module for each release, with a test for each check.
+/// Declares a module for each release and its number of nodes, with a test for each check.
 macro_rules! declare_release_tests {
-    ($($module:ident: $release:literal),*) => {$(
+    ($($module:ident: ($release:literal, $node_count:literal)),*) => {$(
         mod $module {
             use super::*;
 
             #[test]
             fn earlier_cluster_opens_whole_and_charges_no_step_again() {
-                run_check($release, check_first_start);
+                run_check($release, $node_count, check_first_start);
             }
 
             #[test]
             fn earlier_bundles_replay_even_with_the_limits_of_a_failed_job() {
-                run_check($release, check_bundles);
+                run_check($release, $node_count, check_bundles);
             }
 
             #[test]
             fn earlier_packs_restore_the_inputs_of_an_unfinished_job() {
-                run_check($release, check_packs);
+                run_check($release, $node_count, check_packs);
             }
 
             #[test]
             fn earlier_cluster_survives_crashes_during_its_first_start_and_the_loss_of_its_caches() {
-                run_check($release, check_crashes_during_first_start);
+                run_check($release, $node_count, check_crashes_during_first_start);
             }
 
             #[test]
             fn earlier_backup_is_restored_at_new_addresses() {
-                run_check($release, check_restore);
+                run_check($release, $node_count, check_restore);
             }
         }
     )*};
 }
 
 declare_release_tests!(
-    release_e766293: "e766293",
-    release_437c4ec: "437c4ec",
-    release_a405c0b: "a405c0b",
-    release_c489607: "c489607",
-    release_84dff27: "84dff27"
+    release_e766293: ("e766293", 7),
+    release_437c4ec: ("437c4ec", 7),
+    release_a405c0b: ("a405c0b", 7),
+    release_c489607: ("c489607", 7),
+    release_84dff27: ("84dff27", 16)
 );
 
 /// The contents of `expected.json`. A token's name is `None` for the operator.
@@ -94,6 +94,7 @@ struct SucceededGraph {
 struct Fixture {
     cluster: Cluster,
     expected: Expected,
+    node_count: usize,
 }
 
 /// Whether `found` has everything that `expected` has. A release may add keys.
@@ -110,15 +111,15 @@ fn contains_value(found: &Value, expected: &Value) -> bool {
     }
 }
 
-fn run_check(release: &str, check: fn(Fixture)) {
+fn run_check(release: &str, node_count: usize, check: fn(Fixture)) {
     if enter_namespace("") {
-        check(Fixture::extract(release));
+        check(Fixture::extract(release, node_count));
     }
 }
 
 impl Fixture {
     /// Starts no node.
-    fn extract(release: &str) -> Self {
+    fn extract(release: &str, node_count: usize) -> Self {
         let workspace = Workspace::create();
         let mut command = Command::new("tar");
         let path = format!("{FIXTURE_DIRECTORY}/{release}.tar.xz");
@@ -130,11 +131,9 @@ impl Fixture {
             workspace.write_file("cluster/origin", origin.as_os_str().as_encoded_bytes());
         }
         let expected = serde_json::from_slice(&workspace.read_file("expected.json")).unwrap();
-        Self { cluster: Cluster::from_stopped_nodes(workspace), expected }
-    }
-
-    fn count_nodes(&self) -> usize {
-        self.cluster.list_nodes().len()
+        let cluster = Cluster::from_stopped_nodes(workspace);
+        assert_eq!(cluster.list_nodes().len(), node_count);
+        Self { cluster, expected, node_count }
     }
 
     fn get_store_path(&self, index: usize) -> PathBuf {
@@ -152,7 +151,7 @@ impl Fixture {
 
     /// The nodes that replaced their control logs, in a restore or as new disks.
     fn count_admitted_nodes(&self) -> usize {
-        let paths = (0..self.count_nodes()).map(|index| format!("cluster/logs/node-{index}.log"));
+        let paths = (0..self.node_count).map(|index| format!("cluster/logs/node-{index}.log"));
         let logs = paths.map(|path| self.cluster.workspace.read_file(&path));
         logs.filter(|log| String::from_utf8_lossy(log).contains("admitted to the cluster")).count()
     }
@@ -278,7 +277,7 @@ fn check_first_start(fixture: Fixture) {
     fixture.cluster.restart();
     fixture.check_everything();
     assert_eq!(fixture.count_admitted_nodes(), 0);
-    for index in 0..fixture.count_nodes() {
+    for index in 0..fixture.node_count {
         // An earlier release starts only on a directory with its own file or without any `format.*`.
         for name in (1..=5).map(|version| format!("format.hashfold-store-{version}")) {
             assert!(!fixture.get_store_path(index).join(name).exists());
@@ -294,7 +293,7 @@ fn check_restore(fixture: Fixture) {
     directory.save().unwrap();
     fixture.cluster.expect_success(&["cluster", "restore"]);
     fixture.cluster.restart();
-    assert_eq!(fixture.count_admitted_nodes(), fixture.count_nodes());
+    assert_eq!(fixture.count_admitted_nodes(), fixture.node_count);
     fixture.check_queries();
     fixture.check_uploads();
     fixture.check_unfinished_job();
@@ -312,14 +311,14 @@ fn check_bundles(fixture: Fixture) {
 fn check_packs(fixture: Fixture) {
     fixture.cluster.restart();
     let minority = [0, 3, 5, 7, 9, 11, 13];
-    fixture.cluster.kill_nodes(&minority[..(fixture.count_nodes() - 1) / 2]);
+    fixture.cluster.kill_nodes(&minority[..(fixture.node_count - 1) / 2]);
     let [result, status] = &fixture.expected.unfinished_job[..] else { panic!("one output") };
     let output = fixture.run_command("unfinished", &["wait", get_text(status, "job")]);
     assert!(contains_value(&output.expect_status(0).find_record("result"), result));
 }
 
 fn check_crashes_during_first_start(fixture: Fixture) {
-    for index in 0..fixture.count_nodes() {
+    for index in 0..fixture.node_count {
         for entry in fs::read_dir(fixture.get_store_path(index)).unwrap().map(Result::unwrap) {
             if entry.file_name().to_string_lossy().starts_with("objects.cache.") {
                 fs::remove_file(entry.path()).unwrap();
