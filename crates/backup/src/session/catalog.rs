@@ -1,18 +1,29 @@
 //! The objects and the versions of records that a backup has, so that none is uploaded twice.
+//!
+//! A full disk stores no further digests of records. Those records are uploaded again, and a restore merges them.
 
 use super::summaries::OpenSummaries;
 use crate::format::{Page, Segment};
 use crate::scratch::ScratchTable;
 use crate::{BackupOptions, Result};
-use hashfold_model::Hash;
+use hashfold_model::{Hash, Set};
 use hashfold_replication::ExportedRecord;
-use hashfold_store::Update;
+use hashfold_store::{Disk, TableOptions, Update, compute_reserve_bytes};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
 
 const RECORD_DOMAIN: &[u8; 32] = b"hashfold/backup-record/1........";
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum CatalogKey {
+    Object(Hash),
+    RecordDigest(Hash),
+}
 
 /// A set of object hashes and record digests.
 pub struct Catalog {
     table: ScratchTable,
+    disk: Arc<dyn Disk>,
     pub(super) summaries: OpenSummaries,
 }
 
@@ -21,10 +32,19 @@ fn compute_digest(ExportedRecord { table, key, value }: &ExportedRecord) -> Hash
     hasher.update(&[*table as u8]).update(&key.0).update(value).finalize().into()
 }
 
+/// Whether the table can grow, and flush its memory, outside the reserve that the node's logs need.
+fn has_space_for_digests(disk: &dyn Disk) -> bool {
+    let flush_bytes = TableOptions::default().memory_table_bytes as u64;
+    disk.get_space().is_none_or(|space| {
+        space.free_bytes >= compute_reserve_bytes(space.total_bytes) + flush_bytes
+    })
+}
+
 impl Catalog {
     pub async fn create(options: &BackupOptions) -> Result<Self> {
         Ok(Self {
             table: ScratchTable::create(options).await?,
+            disk: options.disk.clone(),
             summaries: OpenSummaries::default(),
         })
     }
@@ -36,13 +56,22 @@ impl Catalog {
 
     pub async fn add_segments(&self, segments: &[Segment]) -> Result<()> {
         let handles = segments.iter().flat_map(Segment::get_handles);
-        self.add_keys(handles.map(|handle| handle.hash).collect()).await
+        self.add_keys(handles.map(|handle| CatalogKey::Object(handle.hash)).collect()).await
     }
 
-    pub async fn add_keys(&self, keys: Vec<Hash>) -> Result<()> {
+    pub async fn add_keys(&self, keys: Vec<CatalogKey>) -> Result<()> {
         self.summaries.add_keys(&keys);
-        let entries = Vec::from_iter(keys.into_iter().map(|key| (key, Some(&[0u8][..]))));
-        self.table.use_table(move |table| table.write_batch(&entries)).await
+        let disk = self.disk.clone();
+        (self.table)
+            .use_table(move |table| {
+                let stores_digests = has_space_for_digests(&*disk);
+                let hashes = keys.into_iter().filter_map(|key| match key {
+                    CatalogKey::Object(hash) => Some(hash),
+                    CatalogKey::RecordDigest(digest) => stores_digests.then_some(digest),
+                });
+                table.write_batch(&Vec::from_iter(hashes.map(|hash| (hash, Some(&[0u8][..])))))
+            })
+            .await
     }
 
     /// Returns those of `records` that it lacked, each once.
@@ -50,22 +79,25 @@ impl Catalog {
         &self,
         records: Vec<ExportedRecord>,
     ) -> Result<Vec<ExportedRecord>> {
-        let (new_records, new_digests) = (self.table)
+        let disk = self.disk.clone();
+        let (new_records, new_keys) = (self.table)
             .use_table(move |table| {
+                let stores_digests = has_space_for_digests(&*disk);
                 let digests = Vec::from_iter(records.iter().map(compute_digest));
-                let (mut new_records, mut new_digests) = (Vec::new(), Vec::new());
-                table.update_batch(&digests, |index, stored| match stored {
-                    Some(_) => Update::Keep,
-                    None => {
-                        new_records.push(records[index].clone());
-                        new_digests.push(digests[index]);
-                        Update::Put(vec![0])
+                let (mut new_records, mut new_keys) = (Vec::new(), Vec::new());
+                let mut new_digests = Set::default();
+                table.update_batch(&digests, |index, stored| {
+                    if stored.is_some() || !new_digests.insert(digests[index]) {
+                        return Update::Keep;
                     }
+                    new_records.push(records[index].clone());
+                    new_keys.push(CatalogKey::RecordDigest(digests[index]));
+                    if stores_digests { Update::Put(vec![0]) } else { Update::Keep }
                 })?;
-                Ok((new_records, new_digests))
+                Ok((new_records, new_keys))
             })
             .await?;
-        self.summaries.add_keys(&new_digests);
+        self.summaries.add_keys(&new_keys);
         Ok(new_records)
     }
 
@@ -78,5 +110,51 @@ impl Catalog {
                 Ok(are_found)
             })
             .await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{BackupError, BackupKey, Bucket, BucketProvider};
+    use hashfold_replication::TableId;
+    use hashfold_store::SimulatedDisk;
+    use hashfold_transport::Tasks;
+
+    struct NoBuckets;
+
+    impl BucketProvider for NoBuckets {
+        fn open_bucket(&self, _: &[u8]) -> Result<Arc<dyn Bucket>> {
+            Err(BackupError::Invalid("the test has no bucket".into()))
+        }
+
+        fn format_url(&self, _: &[u8]) -> Result<String> {
+            Ok(String::new())
+        }
+    }
+
+    fn create_records(numbers: std::ops::Range<u32>) -> Vec<ExportedRecord> {
+        let keys = numbers.map(|number| Hash::from(blake3::hash(&number.to_le_bytes())));
+        keys.map(|key| ExportedRecord { table: TableId::Steps, key, value: "1".into() }).collect()
+    }
+
+    #[tokio::test]
+    async fn a_full_disk_stores_object_hashes_but_no_further_record_digests() {
+        let (disk, key) = (SimulatedDisk::new(0), BackupKey::from_secret(b"secret"));
+        let (provider, tasks) = (Arc::new(NoBuckets), Tasks::new());
+        let options = BackupOptions { key, provider, disk: Arc::new(disk.clone()), tasks };
+        let catalog = Catalog::create(&options).await.unwrap();
+        assert_eq!(catalog.add_new_records(create_records(0..10)).await.unwrap().len(), 10);
+
+        // The digests would take over 600 kB.
+        disk.set_capacity(Some(disk.get_used_bytes() + 100_000));
+        let records = [create_records(0..20_000), create_records(0..20_000)].concat();
+        assert_eq!(catalog.add_new_records(records).await.unwrap().len(), 19_990);
+        let digests = Vec::from_iter(create_records(0..20_000).iter().map(compute_digest));
+        let keys = digests.into_iter().map(CatalogKey::RecordDigest);
+        catalog.add_keys(keys.chain([CatalogKey::Object(Hash([1; 32]))]).collect()).await.unwrap();
+        let hashes = vec![Hash([1; 32]), Hash([2; 32])];
+        assert_eq!(catalog.find_objects(hashes).await.unwrap(), [true, false]);
+        assert_eq!(catalog.add_new_records(create_records(0..20)).await.unwrap().len(), 10);
     }
 }

@@ -1,12 +1,11 @@
 //! Saves the catalog's keys for aligned blocks of manifests, so that a new driver reads a few files
 //! instead of one for each round. A synchronous backup withholds results until it has.
 
-use super::catalog::Catalog;
+use super::catalog::{Catalog, CatalogKey};
 use crate::format::format_summary_name;
 use crate::repository::{CONCURRENT_READ_COUNT, Head, Repository};
 use crate::{BackupError, Result};
 use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture, stream};
-use hashfold_model::Hash;
 use parking_lot::Mutex;
 
 /// In manifests. Each is a multiple of the next.
@@ -15,7 +14,7 @@ const BLOCK_LENGTHS: [u64; 3] = [32 * 32 * 32, 32 * 32, 32];
 const MAX_KEY_COUNT: usize = 256 << 10;
 
 /// The keys of the open block of each length. `None` if they are too many.
-pub(super) struct OpenSummaries(Mutex<[Option<Vec<Hash>>; BLOCK_LENGTHS.len()]>);
+pub(super) struct OpenSummaries(Mutex<[Option<Vec<CatalogKey>>; BLOCK_LENGTHS.len()]>);
 
 impl Default for OpenSummaries {
     fn default() -> Self {
@@ -24,7 +23,7 @@ impl Default for OpenSummaries {
 }
 
 impl OpenSummaries {
-    pub fn add_keys(&self, keys: &[Hash]) {
+    pub fn add_keys(&self, keys: &[CatalogKey]) {
         for block in self.0.lock().iter_mut() {
             block.take_if(|known| known.len() + keys.len() > MAX_KEY_COUNT);
             block.iter_mut().for_each(|known| known.extend_from_slice(keys));
@@ -32,7 +31,7 @@ impl OpenSummaries {
     }
 
     /// Returns the length and the keys of each block that ends with manifest `sequence_number`.
-    fn close_blocks(&self, sequence_number: u64) -> Vec<(u64, Vec<Hash>)> {
+    fn close_blocks(&self, sequence_number: u64) -> Vec<(u64, Vec<CatalogKey>)> {
         let mut blocks = self.0.lock();
         let blocks = BLOCK_LENGTHS.into_iter().zip(blocks.iter_mut());
         let closed = blocks.filter(|(length, _)| sequence_number.is_multiple_of(*length));
