@@ -64,5 +64,5 @@ The backup missed two targets: a 2% change of a graph without data uploads 16% i
 
 ## What a later run showed
 
-Of the 117 scripts that were written against `84dff27`, this commit passes `hedged-reads-wait-for-each-other`, `stale-broadcast-trees-stall-every-job` and
-`successor-waits-for-its-own-partition`. The whole set was not run on it, so others may pass too. It could [not open the data of `84dff27`](bugs/data-of-84dff27-does-not-open.md).
+Of the 117 scripts that were written against `84dff27`, this commit passed four in one run of the whole set: `handovers-load-the-busy-home`,
+`hedged-reads-wait-for-each-other`, `stale-broadcast-trees-stall-every-job` and `successor-waits-for-its-own-partition`. It could [not open the data of `84dff27`](bugs/data-of-84dff27-does-not-open.md).
