@@ -94,7 +94,7 @@ class Driver:
         arguments += ["--salt", str(time.time_ns()), "--disk-bandwidth", "216MB"]
         arguments += ["--nodes", str(self.layout.node_count)]
         arguments += ["--slots", str(self.layout.slot_count)]
-        if phase in ("protect", "minority"):
+        if phase == "protect":
             # Otherwise the job could finish before its acceptance, and leave its inputs unpacked.
             arguments.append("--protect")
         run = json.loads(self.context.run_benchmark(arguments, gateway_indexes).splitlines()[-1])

@@ -20,6 +20,7 @@ MAX_EVENT_LENGTH = 240
 UPLOAD_ATTEMPT_COUNT = 4
 UNFINISHED_STATES = {"pending", "running"}
 JOB_TIMEOUT_SECONDS = 300
+LONG_POLL_TIMEOUT_MS = 20_000
 # Polling takes CPU time from the measured node.
 POLL_INTERVAL_SECONDS = 3
 
@@ -118,6 +119,16 @@ class Server:
         find_job = partial(self.find_new_job, UNFINISHED_STATES, previous_id)
         return wait_until(find_job, "a new job", JOB_TIMEOUT_SECONDS, POLL_INTERVAL_SECONDS)
 
+    def wait_until_accepted(self, job_id: str) -> Record:
+        """Waits as `hashfold submit` does, which has a long job's inputs packed."""
+        path = f"/v1/jobs/{job_id}/report?wait=accepted&timeout_ms={LONG_POLL_TIMEOUT_MS}"
+
+        def find_accepted_job() -> Record | None:
+            job = self.api.read_json(self.indexes[0], path)
+            return job if job["is_accepted"] else None
+
+        return wait_until(find_accepted_job, f"the acceptance of job {job_id}", JOB_TIMEOUT_SECONDS)
+
     def wait_until_finished(self, job_id: str) -> None:
         gateway_indexes = itertools.cycle(GATEWAY_INDEXES)
 
@@ -156,8 +167,10 @@ class Server:
     def stop_minority(self, delay_seconds: float) -> None:
         """Stops this host's share of the largest minority, once the next job is accepted."""
         if indexes := sorted(set(self.layout.list_minority()).intersection(self.indexes)):
-            sleep_until_age(self.wait_for_new_job(), delay_seconds)
-            wait_until(partial(self.find_new_job, {"running"}), "acceptance", JOB_TIMEOUT_SECONDS)
+            job = self.wait_for_new_job()
+            sleep_until_age(job, delay_seconds)
+            if self.wait_until_accepted(job["job"])["state"] != "running":
+                raise SystemExit(f"job {job['job']} ended before the loss; raise --heavy-work")
             # A destroyed machine is silent, whereas a killed process resets its connections.
             for pid in filter(None, map(self.find_process, indexes)):
                 os.kill(pid, signal.SIGSTOP)
