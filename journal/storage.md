@@ -53,7 +53,8 @@ The store has three structures:
 - A *log* (`NAME.log`) is a sequence of checksummed records. Concurrent writers share one sync. Its header holds a length that is
   known to be synced, so an invalid record below that length is data loss, and one above it is only an interrupted write.
 - A *table* is a log-structured merge tree with 32-byte keys: a log, and sorted files (`NAME.A-B.run`). The file `NAME.lost`
-  means that the table has lost data that is not yet repaired.
+  means that the table has lost data that is not yet repaired. For records and packs, `created.NAME.table` has the flush count and the
+  synced length of the log, as two little-endian 64-bit integers with a checksum.
 - An *object* of up to 1 MiB is appended to a segment file (`objects.*.segment`), which a table indexes. A larger blob has its own
   file (`objects.blob.*`), followed by the hash of each 1 MiB chunk, so that a range can be verified alone. A shard of a
   [striped](../docs/stripes.md) blob is a file too (`objects.shard.*`): its cells, the blob's chunk hashes, and a checksum of each cell.

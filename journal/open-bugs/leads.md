@@ -68,7 +68,6 @@ Each was seen at most once, or found by reading.
 
 - Three awaits that share a trivial input took 4.5 to 5.9 s instead of 2.4 to 3.2 s, on a loaded machine. A waiter waits for the other await's whole evaluation, or 5 s, and not only for that input.
 - After an acknowledged loss, the first two restarts still read key lists, with 132 and 168 requests.
-- An old copy of one record table's log, beside current other files, gave `not_found` and a second charge while two other nodes were down.
 - A worker that missed a cancellation removes its unpaid outputs only when it catches up. If it stops first, they stay readable until the sweep.
 - A stopped, drained node causes reports of under-replication for at least 25 s. With two nodes down and a third damaged, three to five repairs stayed pending.
 - After an upgrade with an unacknowledged loss, some deleted objects answer `lost`. If three drained nodes of `c489607` stay down after the upgrade, backups stall and misses are `unavailable`.

@@ -79,6 +79,7 @@ pub fn open_table(disk: Arc<dyn Disk>, name: &str, tasks: &Tasks) -> hashfold_st
     let options = TableOptions {
         memory_table_bytes: 4 << 20,
         tolerates_data_loss: true,
+        detects_old_log: true,
         ..Default::default()
     };
     Table::open(disk, name, options, tasks)

@@ -18,8 +18,8 @@ use bytes::Bytes;
 use hashfold_transport::Tasks;
 use parking_lot::Mutex;
 use std::mem;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 const HEADER_BYTES: usize = 512;
 const MAGIC: &[u8; 8] = b"hflog/1\n";
@@ -99,6 +99,7 @@ struct Shared {
     synced_length: AtomicU64,
     /// Makes concurrent syncs wait without occupying a thread each.
     commit_turn: tokio::sync::Mutex<()>,
+    commit_callback: OnceLock<Box<dyn Fn(u64) + Send + Sync>>,
 }
 
 #[derive(Clone)]
@@ -214,6 +215,7 @@ impl Log {
             synced_length: writer.header.synced_length.into(),
             writer: Mutex::new(writer),
             commit_turn: tokio::sync::Mutex::new(()),
+            commit_callback: OnceLock::new(),
         };
         Ok((Self(Arc::new(shared)), recovery))
     }
@@ -274,6 +276,11 @@ impl Log {
         self.0.synced_length.load(Ordering::Relaxed) + self.get_end_position() - synced_position
     }
 
+    /// Each later commit calls `callback` with the file's durable length, before any sync returns.
+    pub(crate) fn set_commit_callback(&self, callback: impl Fn(u64) + Send + Sync + 'static) {
+        assert!(self.0.commit_callback.set(Box::new(callback)).is_ok(), "the log has a callback");
+    }
+
     pub(crate) fn get_end_position(&self) -> u64 {
         self.0.tail.lock().end_position
     }
@@ -299,6 +306,9 @@ impl Log {
 
     fn finish_commit(&self, writer: &mut Writer, position: u64) -> Result<()> {
         self.sync_directory(writer)?;
+        if let Some(callback) = self.0.commit_callback.get() {
+            callback(writer.header.synced_length);
+        }
         self.0.synced_length.store(writer.header.synced_length, Ordering::Relaxed);
         self.0.synced_position.store(position, Ordering::Release);
         Ok(())

@@ -18,6 +18,7 @@ fn open_table(process: &Process, tolerates_data_loss: bool) -> Result<Table> {
         memory_table_bytes: 8 << 10,
         block_cache_bytes: 32 << 10,
         tolerates_data_loss,
+        detects_old_log: true,
     };
     Table::open(process.share_disk(), "test", options, &process.tasks)
 }
@@ -183,6 +184,32 @@ async fn a_table_whose_files_are_all_deleted_reports_data_loss() {
         process.restart(true);
         hashfold_store::remove_files(&process.disk, "test").unwrap();
         assert!(open_table(&process, true).unwrap().is_new(), "{entry_count} entries");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_old_copy_of_the_log_counts_as_data_loss() {
+    // The second case flushes after the copy.
+    for entry_count in [11, 500] {
+        let mut process = Process::new(0);
+        let table = open_table(&process, true).unwrap();
+        fill_table(&table, 0..10).await;
+        let file = process.disk.open_file("test.log").unwrap().unwrap();
+        let old_log = file.read_range(0, file.get_length().unwrap() as usize).unwrap();
+        fill_table(&table, 10..entry_count).await;
+        process.restart(false);
+        process.disk.create_file("test.log").unwrap().write_at(0, &old_log).unwrap();
+        for is_power_loss in [false, true] {
+            let table = open_table(&process, true).unwrap();
+            assert!(table.has_lost_data(), "{entry_count} entries");
+            // The runs stay, so only the entries since the last flush are lost.
+            let kept_count = read_all(&table, 100).unwrap().len() as u32;
+            assert!((entry_count * 2 / 3..entry_count).contains(&kept_count), "{kept_count}");
+            process.restart(is_power_loss);
+        }
+        open_table(&process, true).unwrap().clear_data_loss().await.unwrap();
+        process.restart(true);
+        assert!(!open_table(&process, true).unwrap().has_lost_data(), "{entry_count} entries");
     }
 }
 

@@ -28,7 +28,8 @@ pub struct RecordTable {
 
 impl RecordTable {
     pub fn open(disk: Arc<dyn Disk>, name: &str, tasks: &Tasks) -> hashfold_store::Result<Self> {
-        let options = TableOptions { tolerates_data_loss: true, ..Default::default() };
+        let options =
+            TableOptions { tolerates_data_loss: true, detects_old_log: true, ..Default::default() };
         let table = Table::open(disk, name, options, tasks)?;
         let populated_ranges = Mutex::new(PopulatedRanges::new(table.is_new()));
         Ok(Self {

@@ -159,6 +159,8 @@ impl SegmentSet {
             memory_table_bytes: 8 << 20,
             block_cache_bytes,
             tolerates_data_loss: true,
+            // An old index catches up from the segments.
+            detects_old_log: false,
         };
         let mut index = Table::open(disk.clone(), &index_name, options.clone(), tasks)?;
         let has_lost_data = index.has_lost_data();

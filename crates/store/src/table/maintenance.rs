@@ -68,6 +68,9 @@ impl Shared {
             Err(Error::Corrupt { .. }) => self.rewrite_log_from_memory(flushes.end)?,
             result => result?,
         }
+        if let Some(marker) = &self.position_marker {
+            marker.record_flush(flushes.end);
+        }
         let mut state = self.state.write();
         state.runs.insert(0, run);
         state.frozen = None;

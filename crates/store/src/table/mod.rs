@@ -12,6 +12,7 @@ mod entry;
 mod filter;
 mod maintenance;
 mod memory;
+mod position_marker;
 mod recovery;
 mod run;
 
@@ -25,6 +26,7 @@ use hashfold_model::{Hash, Map};
 use hashfold_transport::{Tasks, watch};
 use memory::{ALL_KEYS, MemoryTable};
 use parking_lot::{Mutex, RwLock};
+use position_marker::PositionMarker;
 use run::{BlockBuffer, Run};
 use std::ops::{ControlFlow, RangeInclusive};
 use std::sync::Arc;
@@ -44,11 +46,19 @@ pub struct TableOptions {
     /// If true, damaged entries read as absent or as an older value. If false, every read and
     /// update fails with [`Error::Corrupt`] once any damage is found, so a miss is never false.
     pub tolerates_data_loss: bool,
+    /// If true, an old copy of the log counts as data loss. Each commit then writes a second file,
+    /// without a sync.
+    pub detects_old_log: bool,
 }
 
 impl Default for TableOptions {
     fn default() -> Self {
-        Self { memory_table_bytes: 16 << 20, block_cache_bytes: 0, tolerates_data_loss: false }
+        Self {
+            memory_table_bytes: 16 << 20,
+            block_cache_bytes: 0,
+            tolerates_data_loss: false,
+            detects_old_log: false,
+        }
     }
 }
 
@@ -79,6 +89,7 @@ struct Shared {
     options: TableOptions,
     tasks: Tasks,
     log: Log,
+    position_marker: Option<Arc<PositionMarker>>,
     is_new: bool,
     state: RwLock<State>,
     block_budget: block_cache::BlockBudget,

@@ -2,9 +2,11 @@
 //!
 //! There is no manifest. The log's first record is the number of committed flushes, and the runs'
 //! names must cover exactly those, so a missing file is detected. One marker file records that the
-//! table exists, and another records a loss before anything removes the evidence of it.
+//! table exists and how far its log is synced. Another records a loss before anything removes the
+//! evidence of it.
 
 use super::memory::MemoryTable;
+use super::position_marker::{LogPosition, PositionMarker, read_position};
 use super::run::{FlushRange, Run, RunWriter};
 use super::{Shared, State, TableOptions};
 use crate::disk::{Disk, LOSS_MARKER_SUFFIX, TABLE_MARKER_PREFIX, TemporaryFile};
@@ -78,11 +80,21 @@ impl Shared {
         let was_created = !disk.list_files(&table_marker)?.is_empty();
         let (log, recovery) = Log::open(disk.clone(), name, tasks)?;
         let logged_flush_count = recovery.records.first().and_then(decode_flush_count);
-        let batches = &recovery.records[usize::from(logged_flush_count.is_some())..];
-        let is_log_damaged = recovery.has_lost_data
-            || logged_flush_count.is_none() && (was_created || !ranges.is_empty());
+        let mut batches = &recovery.records[usize::from(logged_flush_count.is_some())..];
         let flush_count = logged_flush_count.or(ranges.iter().map(|range| range.end).max());
-        let flush_count = flush_count.unwrap_or(0);
+        let mut flush_count = flush_count.unwrap_or(0);
+        let marker_file = match options.detects_old_log {
+            true => ignore_corruption(disk.open_file(&table_marker))?.flatten(),
+            false => None,
+        };
+        let marked = marker_file.as_deref().map(read_position).transpose()?.unwrap_or_default();
+        let is_log_damaged = recovery.has_lost_data
+            || logged_flush_count.is_none() && (was_created || !ranges.is_empty())
+            || marked > LogPosition { flush_count, length_bytes: log.get_size_bytes() };
+        if logged_flush_count.is_some_and(|count| count < marked.flush_count) {
+            // The runs are newer than these batches.
+            (flush_count, batches) = (marked.flush_count, &[]);
+        }
         if is_log_damaged {
             write_loss_marker(&*disk, name)?;
         }
@@ -90,10 +102,18 @@ impl Shared {
             let records = [&[encode_flush_count(flush_count)], batches].concat();
             log.rewrite_blocking(log.get_end_position(), &records)?;
         }
-        if !was_created {
+        // The marker of a damaged log is ahead of it, and is replaced.
+        let mut marker_file = marker_file.filter(|_| !is_log_damaged);
+        if !was_created || options.detects_old_log && marker_file.is_none() {
             // The log's first record is durable, so a crash cannot leave the marker without it.
-            disk.create_file(&table_marker)?;
+            marker_file = Some(disk.create_file(&table_marker)?);
             disk.sync_directory()?;
+        }
+        let position = LogPosition { flush_count, length_bytes: log.get_size_bytes() };
+        let position_marker = (marker_file.filter(|_| options.detects_old_log))
+            .map(|file| Arc::new(PositionMarker::new(file, position)));
+        if let Some(marker) = position_marker.clone() {
+            log.set_commit_callback(move |length_bytes| marker.record_commit(length_bytes));
         }
         let (runs, has_lost_runs) = recover_runs(&disk, name, ranges, flush_count)?;
         let has_lost_data =
@@ -105,6 +125,7 @@ impl Shared {
             name: name.to_owned(),
             tasks: tasks.clone(),
             log,
+            position_marker,
             is_new: recovery.is_new && !has_lost_data,
             state: RwLock::new(State { active, frozen: None, runs, merging_flushes: Vec::new() }),
             block_budget: Arc::new(options.block_cache_bytes.into()),
