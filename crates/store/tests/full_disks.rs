@@ -94,19 +94,46 @@ async fn removing_a_part_of_each_segment_frees_space_on_a_full_disk() {
     }
 }
 
-/// An expected failure: `journal/open-bugs/upgraded-disk-frees-no-space.md`.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "no space is freed")]
-async fn removal_frees_space_in_a_segment_that_is_larger_than_the_reserve() {
-    let process = Process::new(0);
-    let store = open_store(&process, "objects");
+/// Fills one segment beyond the reserve, and removes two thirds of its objects. Returns the others.
+async fn remove_from_large_segment(process: &Process, store: &ObjectStore) -> Vec<Object> {
     let objects = Vec::from_iter(generate_blobs(0, SMALL_BYTES).take(750));
     store.insert_durable(objects.iter().map(|object| (object.clone(), 0)).collect()).await.unwrap();
     process.disk.set_capacity(Some(CAPACITY_BYTES));
     let removed = objects.iter().enumerate().filter(|(index, _)| index % 3 > 0);
     store.remove_objects(&Vec::from_iter(removed.map(|(_, object)| object.handle().hash))).unwrap();
+    objects.into_iter().step_by(3).collect()
+}
+
+fn assert_objects_are_readable(store: &ObjectStore, objects: &[Object]) {
+    for object in objects {
+        assert!(store.read_object(&object.handle().hash).unwrap().as_ref() == Some(object));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn removal_frees_space_in_a_segment_that_is_larger_than_the_reserve() {
+    let mut process = Process::new(0);
+    let store = open_store(&process, "objects");
+    let kept_objects = remove_from_large_segment(&process, &store).await;
     tokio::time::sleep(std::time::Duration::from_secs(120)).await;
     assert!(get_free_bytes(&process) > CAPACITY_BYTES / 2, "no space is freed");
+    process.restart(true);
+    let store = open_store(&process, "objects");
+    assert!(!store.has_lost_data());
+    assert_objects_are_readable(&store, &kept_objects);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_power_loss_during_the_compaction_of_a_large_segment_loses_no_object() {
+    for operation_count in 0..60 {
+        let mut process = Process::new(operation_count);
+        let store = open_store(&process, "objects");
+        let kept_objects = remove_from_large_segment(&process, &store).await;
+        process.disk.halt_after_operations(operation_count);
+        run_background_work().await;
+        process.restart(true);
+        assert_objects_are_readable(&open_store(&process, "objects"), &kept_objects);
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -71,10 +71,43 @@ impl Shared {
                 break;
             }
             let is_due = summary.is_mostly_dead() || is_short && self.compute_shortage_bytes() > 0;
+            if !is_due {
+                continue;
+            }
             // A copy that cannot finish would use up the reserve and free nothing.
-            if is_due && self.disk.get_space().is_none_or(|s| s.allows_copy(summary.live_bytes)) {
-                self.move_records(segments, segments.list_live_records(segment)?)?;
-                segments.delete_segment(segment)?;
+            match self.disk.get_space().filter(|space| !space.allows_copy(summary.live_bytes)) {
+                None => {
+                    self.move_records(segments, segments.list_live_records(segment)?)?;
+                    segments.delete_segment(segment)?;
+                }
+                Some(space) if summary.live_bytes > space.get_reserve_bytes() / 2 => {
+                    self.compact_segment_from_end(segment)?
+                }
+                Some(_) => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Compacts a durable segment that the reserve cannot hold, as earlier releases wrote them. Each
+    /// round moves the last live records, and truncates the file.
+    fn compact_segment_from_end(&self, segment: u64) -> Result<()> {
+        let segments = &self.durable_segments;
+        let mut records = segments.list_live_records(segment)?;
+        records.sort_unstable_by_key(|(_, extent)| extent.offset);
+        while let Some(space) = self.disk.get_space().filter(|_| !self.shutdown.is_requested()) {
+            let (mut moved_records, mut moved_bytes) = (Vec::new(), 0);
+            // Half of the space stays for the index, which is synced before the truncation.
+            while let Some(record) = records
+                .pop_if(|(_, last)| space.allows_copy(2 * (moved_bytes + last.get_record_bytes())))
+            {
+                moved_bytes += record.1.get_record_bytes();
+                moved_records.push(record);
+            }
+            self.move_records(segments, moved_records)?;
+            let Some((_, last)) = records.last() else { return segments.delete_segment(segment) };
+            if !segments.truncate_segment(segment, last.offset + last.get_record_bytes())? {
+                break;
             }
         }
         Ok(())

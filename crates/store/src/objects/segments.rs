@@ -566,6 +566,21 @@ impl SegmentSet {
         Ok(changes.len())
     }
 
+    /// Shortens a sealed segment that has no live record beyond `length`. Returns whether it was longer.
+    pub fn truncate_segment(&self, segment: u64, length: u64) -> Result<bool> {
+        let Some(file) = self.open_segment(segment)? else { return Ok(false) };
+        if file.get_length()? <= length {
+            return Ok(false);
+        }
+        // After a crash, the index must not name the removed range. If only its summary does, the
+        // next open reports a loss, and repair finds every object present.
+        self.index.sync_blocking()?;
+        file.truncate(length)?;
+        file.sync()?;
+        self.apply_changes(&[], Some((segment, length)))?;
+        self.index.sync_blocking().map(|()| true)
+    }
+
     /// Deletes a sealed segment whose live records have been moved or removed.
     pub fn delete_segment(&self, segment: u64) -> Result<()> {
         self.disk.remove_file(&self.format_file_name(segment))?;
