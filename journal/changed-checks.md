@@ -82,4 +82,4 @@ Independent tests compared the changed checks with their earlier versions. All w
 | `check_suspect_results` in the simulation | It skips results that are no longer retained. That is looser, and justified. |
 | `a_restore_does_not_wait_for_a_removed_member` | A removed node's marked copy now joins, since it may have the only data. It must still stay out without an operator's token. |
 | The replacements of `awaits-wait-for-down-node` and `awaited-step-is-not-shared` | They are [weaker than those scripts](open-bugs/leads.md), which both pass. |
-| `tree_does_not_make_its_borrowed_entry_an_upload` | It expects the refusal of that tree, and so no longer reaches the guard in `upload_entries`. It got no verdict of its own. |
+| `tree_does_not_make_its_borrowed_entry_an_upload` | It expects the refusal of that tree. A second case stores the tree without that check, and reaches the guard in `upload_entries`. |

@@ -6,7 +6,9 @@ use crate::harness::{Cluster, TENANT, create_step, get_error, parse_graph};
 use crate::partitioned_jobs::partition_every_job;
 use hashfold_control::Share;
 use hashfold_model::{Hash, JobId, Object, TenantId};
-use hashfold_node::{Answer, AnswerStatus, JobError, JobOptions, RefUpdate, extract_ancestry};
+use hashfold_node::{
+    Answer, AnswerStatus, DeletionStatus, JobError, JobOptions, RefUpdate, extract_ancestry,
+};
 use hashfold_replication::StoreError;
 use serde_json::{Value, json};
 use std::time::Duration;
@@ -313,6 +315,11 @@ async fn tree_does_not_make_its_borrowed_entry_an_upload() {
     assert!(matches!(result, Err(StoreError::Refused(_))), "{result:?}");
     assert_ref_is_refused(tree.handle().hash).await;
     delete_object(node, tree.handle().hash).await;
+    assert_ref_is_refused(get_hash(&objects[1])).await;
+
+    // A node whose log lacks the borrowing accepts the tree.
+    node.replication().store_objects(TENANT, 0, vec![tree.clone()]).await.unwrap();
+    assert_eq!(delete_object(node, tree.handle().hash).await, DeletionStatus::Deleted);
     assert_ref_is_refused(get_hash(&objects[1])).await;
 }
 
