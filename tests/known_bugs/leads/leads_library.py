@@ -108,6 +108,14 @@ class LeadsCluster(Cluster):
         source, target = self.get_data_directory(index), self.directory / f"backup-{index}"
         subprocess.run(["cp", "-a", source, target], check=True)
 
+    def roll_back_disk(self, index):
+        shutil.rmtree(self.get_data_directory(index))
+        (self.directory / f"backup-{index}").rename(self.get_data_directory(index))
+
+    def start_only(self, indexes):
+        self.members = list(indexes)
+        self.start_all_nodes()
+
     def restore_backup(self, indexes, absent_nodes=()):
         """Destroys the cluster, and starts marked copies of `indexes` at new addresses."""
         self.kill_nodes(list(self.processes))

@@ -4,7 +4,6 @@ The control keeps the disk of node 2 instead of rolling it back.
 """
 
 import os
-import shutil
 import sys
 from pathlib import Path
 
@@ -13,37 +12,27 @@ from cluster_library import print_log, run_main
 from leads_library import LeadsCluster
 
 
-def start_only(cluster, indexes):
-    cluster.members = list(indexes)
-    cluster.start_all_nodes()
-
-
-def roll_back_disk(cluster, index):
-    shutil.rmtree(cluster.get_data_directory(index))
-    (cluster.directory / f"backup-{index}").rename(cluster.get_data_directory(index))
-
-
 def main(is_control):
     with LeadsCluster() as cluster:
         blobs = [os.urandom(1000) for _ in range(20)]
         hashes = [cluster.put_blob(data) for data in blobs]
         cluster.stop_nodes(cluster.members)
         cluster.copy_to_backup(2)
-        start_only(cluster, [0, 1, 2])
+        cluster.start_only([0, 1, 2])
         for _ in range(10):
             cluster.request_json("DELETE", f"/v1/objects/{cluster.put_blob(os.urandom(8))}")
         assert [cluster.put_blob(data) for data in blobs] == hashes
         cluster.stop_nodes(cluster.members)
         if not is_control:
-            roll_back_disk(cluster, 2)
-        start_only(cluster, [2, 3, 4])
+            cluster.roll_back_disk(2)
+        cluster.start_only([2, 3, 4])
         status, records, error = cluster.run_command("delete", *hashes)
         assert status == 0 and {record["status"] for record in records} == {"deleted"}, error
         assert set(map(cluster.get_object_code, hashes)) == {"not_found"}
         # The restart raises the term, so that this log prevails when nodes 0 and 1 return.
         cluster.stop_nodes(cluster.members)
-        start_only(cluster, [2, 3, 4])
-        start_only(cluster, range(5))
+        cluster.start_only([2, 3, 4])
+        cluster.start_only(range(5))
         cluster.wait_until_repaired(30)
         codes = list(map(cluster.get_object_code, hashes))
         print_log(f"{codes.count('ok')} of {len(codes)} deleted uploads are readable")
