@@ -8,6 +8,8 @@ The independent tests saw these once, or found them by reading. Each needs a scr
   two tenants' runs of one graph. Nine further runs, with 8,957 jobs and 35 erasures, showed none, and neither did a later test.
 - Another program's reader may find a chunk absent if it is on another machine, or if its `open` blocks for over 100 ms inside a directory that a commit replaces.
   Nothing reports such a lookup. A commit [waits for those that follow its links](../local-commits.md#overlapping-readers) on this machine.
+  Eight readers that were starved of CPU time found no absent chunk in 1.7 million opens during 625 replacements, although 1,160 opens took over 100 ms.
+  A slow disk with cold caches, and real NFS, were not tried.
 - A package's `__subclasses__` omits the script's classes, and its code sees no encoding or annotation of a captured value unless a captured function names those too.
 - xclim's `standardized_streamflow_index` once gave 8.21 instead of the local 7.42, possibly from an ill-conditioned fit. Of 1,560 random
   expressions, 16 differed from xarray's, apparently by rounding, infinities or time units. They were not traced. Another 1,500 chains

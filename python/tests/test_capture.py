@@ -707,3 +707,56 @@ def test_annotations_are_captured_for_a_function_that_reads_them() -> None:
     assert run_script(read_annotations) == read_annotations()
     parameter = run_script(lambda: inspect.signature(scale_value).parameters["value"].annotation)
     assert parameter is float
+
+
+def test_container_is_copied_without_its_own_iteration() -> None:
+    class ScaledTable(dict[str, int]):
+        def items(self) -> Any:
+            return [(key, 10 * value) for key, value in super().items()]
+
+    class NewestFirst(list[int]):
+        def __iter__(self) -> Any:
+            return reversed(self)
+
+    class Doubles(frozenset[int]):
+        def __iter__(self) -> Any:
+            return (2 * item for item in super().__iter__())
+
+    class Descending(Limits):
+        def __iter__(self) -> Any:
+            return iter([self.high, self.low])
+
+    table, history, doubles = ScaledTable(a=1), NewestFirst([1, 2]), Doubles([1])
+    limits = Descending(1, 2)
+    assert run_script(lambda: (table["a"], history[0], 1 in doubles, limits.low)) == (1,) * 4
+
+
+def test_class_keeps_its_defaults_abstract_methods_and_docstring() -> None:
+    class Base(abc.ABC):
+        """A model."""
+
+        @abc.abstractmethod
+        def get_value(self) -> int: ...
+
+    @dataclasses.dataclass
+    class Constant(Base):
+        _: dataclasses.KW_ONLY
+        value: int
+
+        def get_value(self) -> int:
+            class Offset(int):
+                def __neg__(self) -> int:
+                    return super().__neg__() + 1
+
+            return -Offset(self.value)
+
+    create_class: Any = collections.namedtuple
+    point_class = create_class("Point", "x height", defaults=[1])
+    point_class.__new__.__defaults__ = (7,)
+    model = Constant(value=3)
+
+    def describe_classes() -> Any:
+        flags = inspect.isabstract(Base), inspect.isabstract(Constant)
+        return flags, Base.__doc__, model.get_value(), point_class(0).height
+
+    assert run_script(describe_classes) == describe_classes() == ((True, False), "A model.", -2, 7)

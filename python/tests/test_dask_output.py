@@ -27,7 +27,7 @@ import test_output
 import xarray as xr
 import zarr
 from hashfold import _native
-from hashfold.arrays.output import group_commit
+from hashfold.arrays.output import group_commit, staged_directory, staged_files
 from hashfold.arrays.output.process_locks import lock_name
 from test_output import CHUNK_ENCODING, SERIES, load_store, read_files
 
@@ -520,6 +520,25 @@ def test_second_computation_changes_nothing_during_the_commit_of_the_first(
         write.compute()
     xr.testing.assert_equal(load_store(path), SERIES + 1)
     assert list(tmp_path.iterdir()) == [path]
+
+
+@pytest.mark.parametrize("method", ["to_netcdf", "to_zarr"])
+def test_repeated_last_task_does_not_deny_its_own_commit(
+    lazy: xr.Dataset, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, method: str
+) -> None:
+    """`distributed` repeats the task of a worker that was killed after the commit."""
+    path = write_earlier_output(tmp_path, method)
+    mixed = create_mixed_dataset(lazy)
+    (write,) = dask.base.optimize(getattr(mixed, method)(path, mode="w", compute=False))
+    task = (graph := dict(write.dask))[write.key]
+    inputs = {key: dask.local.get_sync(graph, key) for key in task.dependencies}
+    for module in (staged_directory, staged_files):
+        monkeypatch.setattr(module, "remove_staging_directory", Mock())
+    task(inputs)
+    with pytest.raises(hashfold.HashfoldError) as failure:
+        task(inputs)
+    assert not isinstance(failure.value, hashfold.ConcurrentWriteError)
+    xr.testing.assert_equal(hashfold.open_dataset(path).compute(), SERIES + 1)
 
 
 @pytest.mark.parametrize("commit_index", [0, 1], ids=["withdrawal", "last task"])

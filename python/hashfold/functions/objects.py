@@ -184,7 +184,8 @@ def declare_class(writer: "ScriptWriter", cls: Any) -> tuple[str, list[str]]:
         known_names = [*cls.__members__, *own_names, "__new__"]
         return declare_subclass(writer, cls, encode_enumeration(writer, cls)), known_names
     if cls.__bases__ == (tuple,) and hasattr(cls, "_fields"):
-        defaults = tuple(cls._field_defaults.values())
+        # A program may have assigned them after `_field_defaults`.
+        defaults = (is_generated(cls.__new__) and cls.__new__.__defaults__) or ()
         factory = functools.partial(collections.namedtuple, defaults=defaults)
         expression = writer.encode_call(writer.encode_value(factory), cls.__name__, cls._fields)
         return writer.declare_variable(id(cls), cls, expression), list(cls._fields)
@@ -195,7 +196,9 @@ def declare_class(writer: "ScriptWriter", cls: Any) -> tuple[str, list[str]]:
     variable = declare_subclass(writer, cls, expression)
     if "__dataclass_fields__" not in vars(cls):
         return variable, []
-    fields = {name: cls.__dataclass_fields__[name] for name in inspect.get_annotations(cls)}
+    # `KW_ONLY` is an annotation without a field.
+    field_names = (key for key in inspect.get_annotations(cls) if key in cls.__dataclass_fields__)
+    fields = {name: cls.__dataclass_fields__[name] for name in field_names}
     annotations = {}
     for name, field in fields.items():
         if field._field_type is not dataclasses._FIELD_CLASSVAR:  # type: ignore[attr-defined]
@@ -310,6 +313,11 @@ def encode_base_method(writer: "ScriptWriter", kind: type, name: str) -> str:
     return f"{writer.encode_value(find_owner(kind, name, writer.is_library_class))}.{name}"
 
 
+def call_base_method(writer: "ScriptWriter", value: Any, name: str) -> Any:
+    """Calls the library's method of `value` in this process."""
+    return getattr(find_owner(type(value), name, writer.is_library_class), name)(value)
+
+
 def restore_attributes(
     writer: "ScriptWriter", value: Any, expression: str, attributes: Mapping[str, Any]
 ) -> None:
@@ -357,13 +365,19 @@ def encode_instance(writer: "ScriptWriter", value: Any) -> str:
     is_customized = has_own_member(writer, kind, *REDUCTION_NAMES)
     is_plain = factory is copyreg.__newobj__  # type: ignore[attr-defined]
     is_constructed = factory is kind and not is_customized
+    # The built-in reductions call the overrides of these methods, which may convert the elements.
+    if not is_customized and has_own_member(writer, kind, "__iter__", "items"):
+        items = items and call_base_method(writer, value, "__iter__")
+        entries = entries and call_base_method(writer, value, "items")
+        if isinstance(value, set | frozenset):
+            arguments = ([*call_base_method(writer, value, "__iter__")],)
     if find_owner(kind, "__reduce__") is np.ndarray and not is_customized:
         expression = writer.encode_call("numpy.ndarray.view", np.asarray(value), kind)
         state = None
     elif is_constructed or (is_plain and not is_customized):
         constructor = encode_base_method(writer, kind, "__new__")
         if is_plain and issubclass(kind, tuple) and hasattr(kind, "_fields"):
-            arguments = kind, tuple(value)
+            arguments = kind, tuple(tuple.__iter__(value))
         expression = writer.encode_call(constructor, *[kind] * is_constructed, *arguments)
     else:
         name = f"{class_expression}.__new__" if is_plain else writer.encode_value(factory)

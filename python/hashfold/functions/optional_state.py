@@ -1,7 +1,7 @@
 """Writes the state that captured values have outside their definitions, at the end of a script.
 
-Encodings and annotations are written only if a captured function names them. Otherwise a step's
-hash would depend on how an input was stored, or on a function's type hints.
+Encodings, annotations and docstrings are written only if a captured function names them. Otherwise
+a step's hash would depend on how an input was stored, or on type hints and documentation.
 """
 
 import abc
@@ -97,9 +97,19 @@ def restore_registrations(writer: "ScriptWriter") -> None:
     writer.statements += sorted(statements)
 
 
+def restore_class_attribute(writer: "ScriptWriter", attribute: str) -> None:
+    for name, value in writer.list_variables():
+        if isinstance(value, type) and (item := vars(value).get(attribute)):
+            writer.statements.append(f"{name}.{attribute} = {writer.encode_value(item)}")
+
+
 def restore_optional_state(writer: "ScriptWriter") -> None:
     if "encoding" in writer.used_names:
         restore_encodings(writer)
     if writer.used_names & ANNOTATION_READERS:
         restore_annotations(writer)
+    if writer.used_names & {"__doc__", "getdoc"}:
+        restore_class_attribute(writer, "__doc__")
+    # Any earlier, each subclass would be abstract too, since it is created without its methods.
+    restore_class_attribute(writer, "__abstractmethods__")
     restore_registrations(writer)

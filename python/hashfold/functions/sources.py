@@ -106,12 +106,20 @@ def list_outer_names(table: symtable.SymbolTable) -> Iterator[str]:
         yield from list_outer_names(child)
 
 
+def iterate_scope_nodes(node: ast.AST) -> Iterator[ast.AST]:
+    """As `ast.walk`, but without the bodies of classes, for which the compiler resolves names."""
+    yield node
+    for child in ast.iter_child_nodes(node):
+        if not (isinstance(node, ast.ClassDef) and isinstance(child, ast.stmt)):
+            yield from iterate_scope_nodes(child)
+
+
 def resolve_class_scope(definition: Definition, code: CodeType) -> None:
     """Spells out what the class statement of a method implies: `super` and private names."""
     *scopes, _ = code.co_qualname.split(".")
     pairs = zip(scopes, [*scopes[1:], ""], strict=False)
     class_names = [name for name, inner in pairs if "<" not in name + inner]
-    for node in ast.walk(definition) if class_names else ():
+    for node in iterate_scope_nodes(definition) if class_names else ():
         match node:
             case ast.Call(ast.Name("super"), []):
                 parameter = [*definition.args.posonlyargs, *definition.args.args][0]

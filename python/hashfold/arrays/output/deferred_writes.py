@@ -47,6 +47,7 @@ from hashfold.arrays.output.staging import (
 from hashfold.errors import ConcurrentWriteError, HashfoldError
 from hashfold.graph import format_file_version
 
+COMMIT_MARKER_NAME = "commit-started"
 REPLACED_PATHS_NAME = "replaced-paths.json"
 TEMPLATE_RECORD_NAME = "template.json"
 
@@ -85,6 +86,22 @@ def lock_staging_directory(directory: Path, is_commit: bool) -> Iterator[None]:
         with contextlib.suppress(OSError):
             fcntl.flock(descriptor, fcntl.LOCK_UN)
         os.close(descriptor)
+
+
+@contextlib.contextmanager
+def record_commit_attempt(directory: Path) -> Iterator[None]:
+    """Dask repeats the last task of a killed worker, whose commit then looks like a conflict."""
+    is_repeated = (marker := directory / COMMIT_MARKER_NAME).exists()
+    marker.touch()
+    try:
+        yield
+    except ConcurrentWriteError as error:
+        if is_repeated:
+            raise HashfoldError(
+                "an interrupted attempt of this write may have committed it; check the output"
+            ) from error
+        marker.unlink(missing_ok=True)
+        raise
 
 
 def read_versions(path: Path) -> dict[str, str]:

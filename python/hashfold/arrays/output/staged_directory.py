@@ -25,6 +25,7 @@ from hashfold.arrays.output.deferred_writes import (
     create_missing_directory_error,
     defer_commit,
     lock_staging_directory,
+    record_commit_attempt,
     record_replaced_paths,
     wait_for_submitted_writes,
 )
@@ -372,7 +373,8 @@ class StagedDirectory(StagedStore):
             self._deleted_keys or self._cleared_prefixes or any(map(is_metadata, self._staged_keys))
         )
         chunk_keys = self._staged_keys if stores_only_chunks else None
-        commit_in_group(self._root, self._prepare_deferred_changes, chunk_keys)
+        with record_commit_attempt(self._directory):
+            commit_in_group(self._root, self._prepare_deferred_changes, chunk_keys)
         self.finish_commit()
 
     def defer_commit(self, writes: Any, is_region: bool) -> Any:

@@ -179,7 +179,10 @@ class DeferredFile:
         if not self.staged_path.exists():
             raise deferred_writes.create_missing_directory_error(self.staged_path.parent)
         if not self.staged_path.with_name("committed").exists():
-            with exclude_writers(self._path, keeps_contents=False):
+            with (
+                exclude_writers(self._path, keeps_contents=False),
+                deferred_writes.record_commit_attempt(self.staged_path.parent),
+            ):
                 commit_files({self._path: self.staged_path}, {self._path: self._identity})
                 record_written_variables([self._path], self._dask_paths)
         remove_staging_directory(self.staged_path, self.guard)
