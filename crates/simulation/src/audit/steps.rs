@@ -11,6 +11,8 @@ const VERIFIED_RESULT_COUNT: usize = 3;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 impl Audit {
+    /// It asks no node. It is false only once a client has requested the release of a job that keeps
+    /// `result`, or that job's `expire_after_ms` has passed.
     fn is_retained(&self, result: &ReturnedResult) -> bool {
         let mut results = self.cluster.checker.list_retained_results().into_iter();
         results
