@@ -13,7 +13,7 @@ use crate::state::State;
 use futures::future::join_all;
 use hashfold_model::{
     Candidates, ChangeId, ClusterView, HashRange, HashRangeSet, Map, NodeIndex, OpenChange,
-    REPLICA_COUNT, RepairConfirmation, Set,
+    Position, REPLICA_COUNT, RepairConfirmation, Set,
 };
 use hashfold_transport::{Lane, Rpc};
 use serde::{Deserialize, Serialize};
@@ -84,6 +84,10 @@ struct ChangeProgress {
 #[derive(Default)]
 pub struct RepairTracker {
     changes: BTreeMap<(ChangeId, u64), ChangeProgress>,
+    /// Caches [`ClusterView::list_candidates`] of `cached_view`. While few members are stable, that walks
+    /// the whole ring, and every change needs it for each of its segments in each round.
+    candidates: Map<Position, Candidates>,
+    cached_view: Option<Arc<ClusterView>>,
 }
 
 impl ChangeProgress {
@@ -110,8 +114,13 @@ impl ChangeProgress {
     }
 
     /// The ranges in which a record may be only on nodes that have not repaired the change.
-    /// `awaited_ranges` stay open in any case.
-    fn find_open_ranges(&self, view: &ClusterView, awaited_ranges: HashRangeSet) -> HashRangeSet {
+    /// `awaited_ranges` stay open in any case. `cache` has only candidates of `view`.
+    fn find_open_ranges(
+        &self,
+        view: &ClusterView,
+        awaited_ranges: HashRangeSet,
+        cache: &mut Map<Position, Candidates>,
+    ) -> HashRangeSet {
         let ranges: HashRangeSet = self.pending_ranges.values().flat_map(|r| r.iter()).collect();
         // A write may have made only one copy.
         if is_development_cluster(view) {
@@ -124,16 +133,16 @@ impl ChangeProgress {
         if doubtful_nodes.len() < REPLICA_COUNT {
             return awaited_ranges;
         }
+        let fallback =
+            Candidates { nodes: doubtful_nodes.into_iter().collect(), ..Candidates::default() };
         let is_open = |segment: &HashRange| {
             let is_pending =
                 |node| self.pending_ranges.get(&node).is_some_and(|r| r.overlaps(*segment));
-            let mut candidates = view.list_candidates(segment.0);
-            if candidates.is_truncated {
-                let nodes = doubtful_nodes.iter().copied().collect();
-                candidates = Candidates { nodes, ..Candidates::default() };
-            }
+            let listed =
+                &*cache.entry(segment.0).or_insert_with(|| view.list_candidates(segment.0));
+            let candidates = if listed.is_truncated { &fallback } else { listed };
             let (damaged_nodes, redundancy) = (&self.damaged_nodes, Redundancy::Full);
-            may_overlook_record(view, segment.0, &candidates, is_pending, damaged_nodes, redundancy)
+            may_overlook_record(view, segment.0, candidates, is_pending, damaged_nodes, redundancy)
         };
         let ranges = ranges.difference(&awaited_ranges);
         let segments = ranges.iter().flat_map(|range| view.iterate_segments(range));
@@ -190,15 +199,19 @@ impl RepairTracker {
     /// `view` must include every loss of a disk that preceded the replies.
     fn list_confirmations(
         &mut self,
-        view: &ClusterView,
+        view: &Arc<ClusterView>,
         mut awaited_ranges: BTreeMap<ChangeId, Vec<HashRange>>,
     ) -> Vec<RepairConfirmation> {
+        if !self.cached_view.replace(view.clone()).is_some_and(|old| Arc::ptr_eq(&old, view)) {
+            self.candidates.clear();
+        }
         let confirmations = view.stability().iterate_changes().filter_map(|(id, change)| {
             let view_version = change.view_version;
             let progress = self.changes.get_mut(&(id, view_version))?;
             let awaited_ranges = awaited_ranges.remove(&id).into_iter().flatten().collect();
-            let open_ranges =
-                progress.find_open_ranges(view, awaited_ranges).intersection(&change.ranges);
+            let open_ranges = progress
+                .find_open_ranges(view, awaited_ranges, &mut self.candidates)
+                .intersection(&change.ranges);
             // A repair that is still advancing gets one entry at its end.
             let previous_ranges = progress.last_open_ranges.replace(open_ranges.clone());
             let is_final = open_ranges.is_empty() || previous_ranges.as_ref() == Some(&open_ranges);
