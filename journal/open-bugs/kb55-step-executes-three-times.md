@@ -11,6 +11,6 @@ It is not known why no loan kept that input live. The reader also asked the lost
 could doubt every input of an unfinished step after a worker's loss, at the cost of a larger survey.
 
 `lost_worker_may_violate_only_recomputation` in `crates/simulation/tests/seeds/scheduling.rs` runs both seeds as expected failures.
-`SingleArrival` fails in seed 4664 and `IdleSlots` in 5102. Those bound traffic and speed, and were not traced.
+`SingleArrival` fails in seed 4664. It bounds traffic, and was not traced. `IdleSlots` has [its own entry](step-waits-beside-idle-slot.md).
 
-On `52d16f94`, seeds 4268, 5448 and 4664 pass without a known fix, and `Recomputation` holds in 185 new seeds. `IdleSlots` still fails in 5102, and after later commits in 74210010.
+On `52d16f94`, seeds 4268, 5448 and 4664 pass without a known fix, and `Recomputation` holds in 185 new seeds.

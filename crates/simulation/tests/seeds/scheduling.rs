@@ -55,20 +55,29 @@ fn equal_seeds_give_equal_findings() {
     }
 }
 
-/// An expected failure for `journal/open-bugs/kb55-step-executes-three-times.md`. It is not strict,
-/// because any change of timing can make a seed miss the bug. Every other statement must hold.
+/// Requires every statement but `statement` to hold. That expected failure is not strict, because any
+/// change of timing can make a seed miss its bug.
+fn check_expected_failure(statement: Statement, seed: u64) {
+    let (expected, findings): (Vec<_>, Vec<_>) = (run_seed(seed, None).findings.into_iter())
+        .partition(|finding| finding.statement == statement);
+    assert_eq!(expected.len(), 1, "seed {seed} does not check {statement:?}");
+    assert!(!findings.iter().any(|finding| finding.is_violation()), "seed {seed}: {findings:?}");
+    let outcome = if expected[0].is_violation() { "xfail" } else { "xpass" };
+    println!("{outcome}: seed {seed}: {expected:?}");
+}
+
+/// `journal/open-bugs/kb55-step-executes-three-times.md`
 #[test]
 fn lost_worker_may_violate_only_recomputation() {
     for seed in [4268, 5448] {
-        let (recomputations, findings): (Vec<_>, Vec<_>) =
-            (run_seed(seed, None).findings.into_iter())
-                .partition(|finding| finding.statement == Statement::Recomputation);
-        assert_eq!(recomputations.len(), 1, "seed {seed} loses no worker");
-        assert!(
-            !findings.iter().any(|finding| finding.is_violation()),
-            "seed {seed}: {findings:?}"
-        );
-        let outcome = if recomputations[0].is_violation() { "xfail" } else { "xpass" };
-        println!("{outcome}: seed {seed}: {recomputations:?}");
+        check_expected_failure(Statement::Recomputation, seed);
+    }
+}
+
+/// `journal/open-bugs/step-waits-beside-idle-slot.md`
+#[test]
+fn refused_handovers_may_violate_only_idle_slots() {
+    for seed in [5102, 74_210_010] {
+        check_expected_failure(Statement::IdleSlots, seed);
     }
 }
