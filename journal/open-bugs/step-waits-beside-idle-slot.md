@@ -1,7 +1,7 @@
 # A step with large inputs waits beside an idle slot
 
 The statement `IdleSlots` fails in the scheduling seeds 5102 and 74210010 on `32dbf172`. Their results and prices are right. Both were traced by
-printing each decision of `choose_steps` in `crates/scheduler/src/queue/handover.rs`, and they have different causes.
+printing each decision of `choose_steps` in `crates/scheduler/src/queue/handover.rs`, and they have different causes. Seed 75301453 has both.
 
 ## Seed 5102: the predicted wait omits steps that cannot move
 
@@ -23,4 +23,4 @@ Without the rule, a busy worker spends more time on sending inputs than it saves
 
 ## Test
 
-`refused_handovers_may_violate_only_idle_slots` in `crates/simulation/tests/seeds/scheduling.rs` runs both seeds as expected failures.
+`refused_handovers_may_violate_only_idle_slots` in `crates/simulation/tests/seeds/scheduling.rs` runs the three seeds as expected failures.

@@ -77,7 +77,7 @@ fn lost_worker_may_violate_only_recomputation() {
 /// `journal/open-bugs/step-waits-beside-idle-slot.md`
 #[test]
 fn refused_handovers_may_violate_only_idle_slots() {
-    for seed in [5102, 74_210_010] {
+    for seed in [5102, 74_210_010, 75_301_453] {
         check_expected_failure(Statement::IdleSlots, seed);
     }
 }
