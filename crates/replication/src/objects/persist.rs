@@ -61,9 +61,10 @@ impl State {
             return vec![Err(PersistError::Unavailable); root_hashes.len()];
         }
 
+        self.commit_stripes(&objects, &mut replicas, &grant).await;
         let hashes = objects.iter().map(|object| object.handle.hash);
         for indexes in group_by_height(hashes, &closure.trees) {
-            let (mut records, mut commits) = (Vec::new(), Vec::new());
+            let mut records = Vec::new();
             for index in indexes {
                 let (handle, replicas) = (objects[index].handle, &replicas[index]);
                 let mut entries =
@@ -71,12 +72,7 @@ impl State {
                 let entry_error = entries.find_map(|entry| errors.get(&entry.handle.hash).copied());
                 match (entry_error.map_or_else(|| replicas.holders.clone(), Err), &replicas.stripe)
                 {
-                    (Ok(_), Some(stripe)) => {
-                        let mut record = ObjectRecord::without_placement(handle);
-                        record.grants.extend(replicas.recorded_grant.clone());
-                        let commit = self.commit_stripe(stripe.clone(), record.with_grant(&grant));
-                        commits.push(async move { (handle.hash, commit.await) });
-                    }
+                    (Ok(_), Some(_)) => {}
                     (Ok(holders), None) => {
                         let mut record = ObjectRecord::new(handle, replicas.position, holders)
                             .with_tree(closure.trees.get(&handle.hash));
@@ -86,10 +82,6 @@ impl State {
                     }
                     (Err(error), _) => _ = errors.insert(handle.hash, error),
                 }
-            }
-            let mut commits = stream::iter(commits).buffer_unordered(CONCURRENT_STRIPE_COUNT);
-            while let Some((hash, result)) = commits.next().await {
-                errors.extend(result.is_err().then_some((hash, PersistError::Unavailable)));
             }
             let create_offer = |(hash, record): &(Hash, ObjectRecord)| {
                 let Placement { position, holders, .. } = record.placement.clone();
@@ -136,9 +128,48 @@ impl State {
 
         let indexes: Vec<usize> =
             (0..objects.len()).filter(|i| replicas[*i].holders.is_err()).collect();
+        self.create_replicas(&locations, &mut replicas, indexes).await;
+        replicas
+    }
+
+    /// Records each full stripe with `grant`. That needs more copies of the record than replicas do,
+    /// so a blob for which it fails is replicated instead, as an upload is.
+    async fn commit_stripes(
+        self: &Arc<Self>,
+        objects: &[Location],
+        replicas: &mut [Replicas],
+        grant: &Grant,
+    ) {
+        let mut commits = Vec::new();
+        for (index, item) in replicas.iter().enumerate() {
+            if let (Ok(_), Some(stripe)) = (&item.holders, &item.stripe) {
+                let mut record = ObjectRecord::without_placement(objects[index].handle);
+                record.grants.extend(item.recorded_grant.clone());
+                let commit = self.commit_stripe(stripe.clone(), record.with_grant(grant));
+                commits.push(async move { commit.await.is_err().then_some(index) });
+            }
+        }
+        let commits = stream::iter(commits).buffer_unordered(CONCURRENT_STRIPE_COUNT);
+        let failed_indexes: Vec<usize> = commits.filter_map(std::future::ready).collect().await;
+        for index in &failed_indexes {
+            replicas[*index].stripe = None;
+            replicas[*index].holders = Err(PersistError::Unavailable);
+        }
+        if !failed_indexes.is_empty() {
+            self.create_replicas(objects, replicas, failed_indexes).await;
+        }
+    }
+
+    /// Replicates the objects at `indexes`. One that cannot be fetched keeps its error.
+    async fn create_replicas(
+        self: &Arc<Self>,
+        objects: &[Location],
+        replicas: &mut [Replicas],
+        indexes: Vec<usize>,
+    ) {
         let _pins: Vec<_> =
             indexes.iter().map(|i| self.store.pin(objects[*i].handle.hash)).collect();
-        let downloads = indexes.iter().map(|index| locations[*index].clone()).collect();
+        let downloads = indexes.iter().map(|index| objects[*index].clone()).collect();
         let fetched = self.fetch_objects(downloads, &TransferMeter::default()).await;
         let (mut offers, mut unfetched_indexes) = (Vec::new(), Vec::new());
         for (index, result) in indexes.into_iter().zip(fetched) {
@@ -173,7 +204,6 @@ impl State {
                 replicas[index].holders = Err(PersistError::Unavailable);
             }
         }
-        replicas
     }
 
     /// Verifies and completes the recorded stripes, and stripes the new blobs for which the policy says so.

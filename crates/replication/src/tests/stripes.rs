@@ -285,10 +285,10 @@ async fn a_holder_that_fails_during_an_upload_is_replaced_or_the_blob_gets_repli
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_blob_keeps_replicas_while_its_record_cannot_get_five_copies() {
-    let (cluster, view) =
-        (start_cluster(40), ClusterView::new(1, (0..40).map(Member::new_voter).collect()));
+/// A blob for a cluster of 40 nodes, the holders of its shards, and five of the nine candidates of its
+/// record that hold no shard.
+fn find_blob_with_separate_record() -> (Object, NodeList, NodeList) {
+    let view = ClusterView::new(1, (0..40).map(Member::new_voter).collect());
     let holders =
         view.select_shard_holders(get_home_position(), StripeCode::DEFAULT, |_| true).unwrap();
     let mut candidates = (0..).map(|seed| {
@@ -298,11 +298,34 @@ async fn a_blob_keeps_replicas_while_its_record_cannot_get_five_copies() {
         (blob, nodes)
     });
     let (blob, nodes) = candidates.find(|(_, nodes)| nodes.len() == 5).unwrap();
+    (blob, holders, nodes)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_blob_keeps_replicas_while_its_record_cannot_get_five_copies() {
+    let (cluster, (blob, holders, nodes)) = (start_cluster(40), find_blob_with_separate_record());
     nodes.iter().for_each(|node| cluster.get_node(*node).disk.fail_next_syncs(u32::MAX));
     cluster.stream_blob(&blob, |_| ()).await.unwrap();
     sleep(2 * GRACE_PERIOD).await;
     assert_eq!(cluster.list_shard_holders(&blob), holders);
     assert_eq!(cluster.list_object_holders(&blob.handle().hash).len(), 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_striped_result_gets_replicas_while_its_record_cannot_get_five_copies() {
+    let (cluster, (blob, holders, nodes)) = (start_cluster(40), find_blob_with_separate_record());
+    let hash = blob.handle().hash;
+    cluster.stream_blob(&blob, |_| ()).await.unwrap();
+    sleep(Duration::from_secs(1)).await;
+    cluster.evict_blob(&blob);
+    assert!(cluster.list_object_holders(&hash).is_empty());
+    nodes.iter().for_each(|node| cluster.get_node(*node).disk.fail_next_syncs(u32::MAX));
+    let (grant, location) = (Grant::for_root(TENANT, 0), create_location(&blob, &[]));
+    let results = cluster.get_replication(HOME).persist_objects(grant, vec![location]).await;
+    assert_eq!(results, [Ok(())]);
+    sleep(2 * GRACE_PERIOD).await;
+    assert_eq!(cluster.list_shard_holders(&blob), holders);
+    assert_eq!(cluster.list_object_holders(&hash).len(), 3);
 }
 
 #[tokio::test(start_paused = true)]
