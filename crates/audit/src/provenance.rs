@@ -2,7 +2,7 @@
 //!
 //! The answers come from the description, so they err toward more: a step uses every argument that
 //! it names, whether or not its procedure read it. A path selection from a stored tree is resolved,
-//! so its consumers use only the selected entry.
+//! so its consumers use only the selected entry, and the trees on its path but not their other entries.
 
 use crate::receipt::get_argument_name;
 use hashfold_model::{Edge, Graph, Handle, Hash, Kind, Label, Map, Selector, Set, StepIndex, Tree};
@@ -16,7 +16,7 @@ pub struct StoredObjects {
 
 impl StoredObjects {
     /// `object` and every tree that reaches it.
-    pub fn find_containers(&self, object: Hash) -> Set<Hash> {
+    fn find_containers(&self, object: Hash) -> Set<Hash> {
         let mut parents = Map::<Hash, Vec<Hash>>::default();
         for (parent, tree) in &self.trees {
             let handles = tree.entries().iter().map(|entry| entry.handle);
@@ -61,12 +61,19 @@ impl<'a> Provenance<'a> {
     }
 
     fn select_entry(&self, step: StepIndex) -> Option<Handle> {
+        self.follow_path(step, |_| {})
+    }
+
+    /// Returns the entry that `step` selects from a stored tree. `visit_tree` gets each tree on its path.
+    fn follow_path(&self, step: StepIndex, mut visit_tree: impl FnMut(Hash)) -> Option<Handle> {
         let Selector::Path(path) = self.graph.get_operation(step).get_selector()? else {
             return None;
         };
         let root = self.find_stored_object(self.graph.get_edges(step)[0])?;
-        path.split('/')
-            .try_fold(root, |tree, name| self.objects.trees.get(&tree.hash)?.find_entry(name))
+        path.split('/').try_fold(root, |tree, name| {
+            visit_tree(tree.hash);
+            self.objects.trees.get(&tree.hash)?.find_entry(name)
+        })
     }
 
     fn find_stored_object(&self, edge: Edge) -> Option<Handle> {
@@ -97,8 +104,10 @@ impl<'a> Provenance<'a> {
         sources
     }
 
-    /// The outputs that depend on any of `containers`.
-    pub fn list_dependent_outputs(&self, containers: &Set<Hash>) -> Vec<Label<&'a str>> {
+    /// The outputs that depend on `object`, on a tree that reaches it, or on an entry that is selected through it.
+    pub fn list_dependent_outputs(&self, object: Hash) -> Vec<Label<&'a str>> {
+        let containers = self.objects.find_containers(object);
+        let mut selects_through_object = vec![false; self.selected_entries.len()];
         let mut is_dependent: Vec<bool> = Vec::with_capacity(self.selected_entries.len());
         for (step, entry) in (0..).zip(&self.selected_entries) {
             let uses_edge = |edge: &Edge| match edge.get_target() as usize {
@@ -106,7 +115,14 @@ impl<'a> Provenance<'a> {
                 index => containers.contains(&self.graph.objects()[index]),
             };
             is_dependent.push(match entry {
-                Some(entry) => containers.contains(&entry.hash),
+                Some(entry) => {
+                    let source = self.graph.get_edges(step)[0];
+                    let mut is_on_path =
+                        source.is_thunk() && selects_through_object[source.get_target() as usize];
+                    self.follow_path(step, |tree| is_on_path |= tree == object);
+                    selects_through_object[step as usize] = is_on_path;
+                    is_on_path || containers.contains(&entry.hash)
+                }
                 None => self.graph.get_edges(step).iter().any(uses_edge),
             });
         }

@@ -219,6 +219,31 @@ fn receipt_states_the_fuel_of_an_execution_that_its_job_took_from_another() {
 }
 
 #[test]
+fn uses_lists_the_selections_through_a_directory() {
+    let audit = Audit::start();
+    let workspace = &audit.cluster.workspace;
+    for path in ["archive/model/days/first", "archive/sibling/first"] {
+        workspace.write_file(path, path);
+    }
+    let mut graph = GraphText::new();
+    graph
+        .add_line(json!({"name": "archive", "file": "archive"}))
+        .add_line(json!({"name": "days", "select": "archive", "path": "model/days"}))
+        .add_line(json!({"name": "first", "select": "days", "path": "first"}))
+        .add_step("result", "length", &["first"]);
+    audit.run_graph(&graph).expect_status(0);
+    let list_uses = |path| {
+        let record = audit.cluster.run_with_token(&audit.submitter_token, &["put", path]);
+        let record = record.expect_status(0).get_last_record();
+        audit.list_fields(&["uses", record["hash"].as_str().unwrap()], &["name"])
+    };
+    for path in ["archive", "archive/model", "archive/model/days", "archive/model/days/first"] {
+        assert_eq!(list_uses(path), json!([["result"]]), "{path}");
+    }
+    assert_eq!(list_uses("archive/sibling"), json!([]));
+}
+
+#[test]
 fn provenance_finds_sources_uses_and_first_differences() {
     let audit = Audit::start();
     let first_job =

@@ -118,8 +118,7 @@ async fn list_uses(
         let graph = gateway.load_job_graph(caller.tenant, entry.id).await?;
         gateway.load_stored_objects(caller.tenant, &graph, &mut objects).await?;
         let search_graph = move || {
-            let outputs = Provenance::new(&graph, &objects)
-                .list_dependent_outputs(&objects.find_containers(hash));
+            let outputs = Provenance::new(&graph, &objects).list_dependent_outputs(hash);
             let hashes = if outputs.is_empty() { Vec::new() } else { graph.compute_hashes() };
             uses.extend(outputs.into_iter().map(|label| UseRecord {
                 job,
