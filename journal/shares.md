@@ -44,7 +44,7 @@ removal of the owner has announced the object. The log lists borrowed objects, s
 - `upload` takes no `hash` line of a shared object, unless a job of the recipient has borrowed it.
 - A share needs no consent, and its steps are free hits even in a graph of the recipient's own files. To set a ref to such a result, decline
   the share, release the jobs that returned the result, and run the graph again.
-- A node that serves a recipient keeps about 40 bytes in memory for each step and object of each job shared with it.
+- A node that serves a recipient keeps about 40 bytes in memory for each step and object of each job shared with it, [up to a limit](bugs/shared-jobs-exceed-node-memory.md).
 - A recipient's submission hashes its whole graph and reads all its inputs' records, and a job with shared steps is no [base](../docs/graph-files.md#incremental-jobs).
 - While a shared job's graph is unreachable, the recipient's submissions and its misses of `lookup` and `get` are `unavailable`.
 - If a node fails during a recipient's submission, the borrowed objects stay readable until the [sweep](../docs/retention.md#the-sweep) removes them.

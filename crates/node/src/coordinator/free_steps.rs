@@ -2,23 +2,18 @@
 
 use super::Coordinator;
 use crate::logging::LogError;
-use crate::storage::{SharedJob, is_shared_step};
 use crate::types::list_outputs;
 use hashfold_control::Lookup;
 use hashfold_model::{Graph, Hash, Set, StepIndex};
 use hashfold_scheduler::RunContext;
-use std::sync::Arc;
 
+/// The computation hashes of shared steps, and of the tenant's returned outputs, which outlast a share.
 #[derive(Default)]
-pub(super) struct FreeSteps {
-    shared_jobs: Vec<Arc<SharedJob>>,
-    /// The outputs of the tenant's jobs, which outlast a share.
-    returned_steps: Set<Hash>,
-}
+pub(super) struct FreeSteps(Set<Hash>);
 
 impl FreeSteps {
     pub fn contains(&self, computation: &Hash) -> bool {
-        is_shared_step(&self.shared_jobs, computation) || self.returned_steps.contains(computation)
+        self.0.contains(computation)
     }
 
     /// Keeps those of `steps` that are free, or that only free steps demand.
@@ -48,24 +43,32 @@ impl Coordinator {
             && self.control.get_shares().has_ever_received(context.tenant)
     }
 
-    /// The result is complete only for `computations`.
+    /// Those among `computations`.
     pub(super) async fn load_free_steps(
         &self,
         context: &RunContext,
-        computations: Vec<Hash>,
+        mut computations: Vec<Hash>,
     ) -> FreeSteps {
-        // The submission has loaded them, so this fails only in an evaluation, after a takeover or without a majority.
-        let (shared_jobs, result) = self.storage.load_reachable_shared_jobs(context.tenant).await;
-        result.log_error("load the shared jobs");
-        let returned_steps = self.run_in_place(computations.len(), || {
+        let (mut jobs, mut steps) =
+            (self.storage.open_shared_jobs(context.tenant).await, Set::default());
+        while !computations.is_empty()
+            && let Some(job) = jobs.read_next_job().await
+        {
+            self.run_in_place(computations.len(), || {
+                steps.extend(job.extract_steps(&mut computations))
+            });
+        }
+        // The submission has read them, so this fails only after a failure of nodes, or in an evaluation.
+        jobs.check_completeness().log_error("load the shared jobs");
+        self.run_in_place(computations.len(), || {
             let lookups = self.control.read_local_publications(context.tenant, &computations);
             let lookups = lookups.log_error("read the returned outputs").unwrap_or_default();
-            let found = computations.into_iter().zip(lookups);
-            found
-                .filter(|(_, lookup)| matches!(lookup, Lookup::Found(_)))
-                .map(|(computation, _)| computation)
-                .collect()
+            let returned = computations
+                .into_iter()
+                .zip(lookups)
+                .filter(|(_, lookup)| matches!(lookup, Lookup::Found(_)));
+            steps.extend(returned.map(|(computation, _)| computation));
         });
-        FreeSteps { shared_jobs, returned_steps }
+        FreeSteps(steps)
     }
 }

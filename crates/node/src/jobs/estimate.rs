@@ -2,11 +2,11 @@
 
 use super::Jobs;
 use crate::billing::Payments;
-use crate::storage::{Description, is_shared_step};
+use crate::storage::Description;
 use crate::types::{Estimate, JobError, list_outputs};
 use bytes::Bytes;
 use hashfold_estimate::SizedGraph;
-use hashfold_model::{Graph, Handle, Hash, Map, Object, StepIndex, StepRecord, TenantId};
+use hashfold_model::{Graph, Handle, Hash, Map, Object, Set, StepIndex, StepRecord, TenantId};
 use hashfold_replication::Effort;
 
 /// Each record may have a log of 8 KiB.
@@ -27,15 +27,21 @@ impl Jobs {
     ) -> Result<Estimate, JobError> {
         let (graph, _memory) = self.storage.decode_description(tenant, &description)?;
         let Description { graph, hashes } = self.storage.hash_description(graph).await;
-        let shared_jobs = self.storage.load_shared_jobs(tenant).await?;
-        shared_jobs.iter().try_for_each(|job| job.check_steps(&hashes))?;
+        let (mut shared_jobs, mut shared_steps) =
+            (self.storage.open_shared_jobs(tenant).await, Set::default());
+        while let Some(job) = shared_jobs.read_next_job().await {
+            job.check_steps(&hashes)?;
+            self.run_in_place(hashes.len(), || {
+                shared_steps.extend(hashes.iter().copied().filter(|hash| job.steps.contains(hash)))
+            });
+        }
+        shared_jobs.check_reachability()?;
         let mut payments = Payments::new(self, tenant);
         let mut paid_sizes = Vec::with_capacity(hashes.len());
         for keys in hashes.chunks(RECORD_BATCH_SIZE) {
             let records = self.replication.read_step_records(keys, Effort::Fast).await;
             for (key, record) in keys.iter().zip(records) {
-                let paid =
-                    record.filter(|r| payments.is_paid(r) || is_shared_step(&shared_jobs, key));
+                let paid = record.filter(|r| payments.is_paid(r) || shared_steps.contains(key));
                 paid_sizes.push(paid.map(|r| get_result(&r).map_or(0, |result| result.size)));
             }
         }

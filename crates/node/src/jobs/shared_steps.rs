@@ -32,15 +32,23 @@ impl Jobs {
         tenant: TenantId,
         computation: Hash,
     ) -> Result<StepScope, JobError> {
-        let (jobs, result) = self.storage.load_reachable_shared_jobs(tenant).await;
-        let job = jobs.iter().find(|job| job.steps.contains(&computation));
-        if job.is_none() && result.is_ok() || self.describe_step(tenant, computation).await.is_ok()
-        {
-            return Ok(tenant.into());
-        }
-        match job {
-            Some(job) => Ok(StepScope { tenant: job.get_owner(), job: Some(job.entry.id) }),
-            None => result.map(|()| tenant.into()),
+        let mut jobs = self.storage.open_shared_jobs(tenant).await;
+        let scope = loop {
+            match jobs.read_next_job().await {
+                Some(job) if job.steps.contains(&computation) => {
+                    break Ok(StepScope { tenant: job.get_owner(), job: Some(job.entry.id) });
+                }
+                Some(_) => {}
+                None => match jobs.check_completeness() {
+                    Ok(()) => return Ok(tenant.into()),
+                    Err(error) => break Err(error),
+                },
+            }
+        };
+        if self.describe_step(tenant, computation).await.is_ok() {
+            Ok(tenant.into())
+        } else {
+            scope
         }
     }
 
@@ -55,8 +63,10 @@ impl Jobs {
         if !answers.iter().any(is_miss) {
             return Ok(answers);
         }
-        let (jobs, result) = self.storage.load_reachable_shared_jobs(tenant).await;
-        for job in jobs {
+        let mut jobs = self.storage.open_shared_jobs(tenant).await;
+        while answers.iter().any(is_miss)
+            && let Some(job) = jobs.read_next_job().await
+        {
             let is_shared =
                 |answer: &&mut Answer| is_miss(answer) && job.steps.contains(&answer.computation);
             let misses: Vec<&mut Answer> = answers.iter_mut().filter(is_shared).collect();
@@ -66,6 +76,10 @@ impl Jobs {
                 misses.into_iter().zip(found).for_each(|(miss, answer)| *miss = answer);
             }
         }
-        if answers.iter().any(is_miss) { result.map(|()| answers) } else { Ok(answers) }
+        if answers.iter().any(is_miss) {
+            jobs.check_completeness().map(|()| answers)
+        } else {
+            Ok(answers)
+        }
     }
 }

@@ -9,7 +9,7 @@ use super::roots::{InputScope, NamedObject, ReachedObjects, find_description_has
 use super::{DeletionStatus, Retention, create_unavailable_error};
 use crate::billing::Payments;
 use crate::logging::LogError;
-use crate::storage::{ObjectStatus, SharedJob, SharedObjects};
+use crate::storage::{ObjectStatus, SharedJob, SharedJobReader, SharedObjects};
 use crate::types::{JobError, list_outputs, list_stored_objects};
 use hashfold_control::{Command, Lookup, RetentionCommand};
 use hashfold_model::{Graph, Hash, JobId, Set, TenantId};
@@ -29,8 +29,10 @@ impl Retention {
         if indexes.is_empty() {
             return statuses;
         }
-        let (jobs, mut result) = self.storage.load_reachable_shared_jobs(tenant).await;
-        for job in jobs {
+        let (mut jobs, mut result) = (self.storage.open_shared_jobs(tenant).await, Ok(()));
+        while !indexes.is_empty()
+            && let Some(job) = jobs.read_next_job().await
+        {
             let mut objects = job.objects.lock().await;
             if !indexes.iter().all(|index| objects.names_object(&hashes[*index])) {
                 result = result.and(self.update_shared_objects(&job, &mut objects).await);
@@ -51,7 +53,7 @@ impl Retention {
                 }
             }
         }
-        if result.log_error("search shared jobs").is_none() {
+        if result.and(jobs.check_completeness()).log_error("search shared jobs").is_none() {
             indexes.into_iter().for_each(|index| statuses[index] = ObjectStatus::Unreachable);
         }
         statuses
@@ -81,7 +83,9 @@ impl Retention {
         if objects.job_count != Some(job_count) {
             let is_idle =
                 self.control.list_unfinished_jobs().iter().all(|job| job.spec.tenant != owner);
-            self.extend_shared_objects(job, objects).await?;
+            let result = self.extend_shared_objects(job, objects).await;
+            self.storage.count_shared_objects(job, objects);
+            result?;
             objects.job_count = (is_idle && objects.unread_hashes.is_empty()).then_some(job_count);
         }
         Ok(())
@@ -128,11 +132,14 @@ impl Retention {
         is_evaluation: bool,
         borrowed: &mut Vec<NamedObject>,
     ) -> Result<bool, JobError> {
-        let shared_jobs = match is_evaluation {
-            true => self.storage.load_reachable_shared_jobs(tenant).await.0,
-            false => self.storage.load_shared_jobs(tenant).await?,
+        let mut shared_jobs = self.storage.open_shared_jobs(tenant).await;
+        let check_reachability = |jobs: &SharedJobReader<'_>| match is_evaluation {
+            true => Ok(()),
+            false => jobs.check_reachability(),
         };
-        if shared_jobs.is_empty() {
+        let mut next_job = shared_jobs.read_next_job().await;
+        check_reachability(&shared_jobs)?;
+        if next_job.is_none() {
             return Ok(false);
         }
         let guard = RemovalGuard::new(self, tenant);
@@ -147,10 +154,16 @@ impl Retention {
         let hashes = self.storage.hash_description(graph.clone()).await.hashes;
         let mut outputs =
             Vec::from_iter(list_outputs(graph).iter().map(|step| hashes[*step as usize]));
-        for shared_job in &shared_jobs {
+        let mut has_shared_steps = false;
+        while let Some(shared_job) = next_job.take() {
+            self.run_in_place(hashes.len(), || {
+                has_shared_steps =
+                    has_shared_steps || hashes.iter().any(|hash| shared_job.steps.contains(hash));
+                if is_evaluation { Ok(()) } else { shared_job.check_steps(&hashes) }
+            })?;
             let (owner, owner_guard) =
                 (shared_job.get_owner(), RemovalGuard::new(self, shared_job.get_owner()));
-            let keys = Vec::from_iter(outputs.extract_if(.., |key| shared_job.steps.contains(key)));
+            let keys = Vec::from_iter(shared_job.extract_steps(&mut outputs));
             let records = self.replication.read_step_records(&keys, Effort::Thorough).await;
             let results = self.run_in_place(records.len(), || {
                 // The result of a step that the tenant has paid for is its own.
@@ -165,21 +178,19 @@ impl Retention {
             borrowed.extend(results.into_iter().map(|hash| (hash, DeletionStatus::Result(job))));
 
             let roots =
-                self.select_shared_objects(shared_job, &Vec::from_iter(inputs.clone())).await?;
+                self.select_shared_objects(&shared_job, &Vec::from_iter(inputs.clone())).await?;
             inputs.retain(|hash| !roots.contains(hash));
             let missing = self.log_borrowings(guard, owner, &Vec::from_iter(roots.clone())).await?;
             borrowed.extend(missing.iter().map(|hash| (*hash, DeletionStatus::UsedByJob(job))));
             self.copy_grants(guard, owner_guard, &roots, &missing).await?;
+            next_job = shared_jobs.read_next_job().await;
+            check_reachability(&shared_jobs)?;
         }
-        for shared_job in shared_jobs.iter().filter(|_| !is_evaluation) {
-            // An input that was not found may be the result of an undecided step.
-            match inputs.is_empty() {
-                true => self.run_in_place(hashes.len(), || shared_job.check_steps(&hashes))?,
-                false => shared_job.check_completeness()?,
-            }
+        // An input that was not found may be the result of an undecided step.
+        if !inputs.is_empty() {
+            shared_jobs.check_completeness()?;
         }
-        let has_step = |job: &Arc<SharedJob>| hashes.iter().any(|hash| job.steps.contains(hash));
-        Ok(self.run_in_place(hashes.len(), || shared_jobs.iter().any(has_step)))
+        Ok(has_shared_steps)
     }
 
     /// Logs and returns what `roots` reach among the objects of `owner`, and the guard's tenant lacks.

@@ -19,7 +19,7 @@ pub(crate) use attachments::Description;
 pub(crate) use input_restoration::InputRestoration;
 pub use locate::{AbsenceProof, ObjectStatus};
 pub(crate) use recent_inputs::{InputConfirmation, UnconfirmedInputs, check_input_statuses};
-pub(crate) use shared_jobs::{SharedJob, SharedObjects, is_shared_step};
+pub(crate) use shared_jobs::{SharedJob, SharedJobReader, SharedObjects};
 
 use crate::component::{Component, deref_to_services};
 use crate::maintenance::Maintenance;

@@ -7,6 +7,12 @@ use hashfold_control::{Command, ControlError, JobEntry, Rejection, Share, ShareC
 use hashfold_model::{Hash, JobId, Map, Set, StepIndex, TenantId};
 use parking_lot::Mutex;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+/// Cached jobs take at most one part in this many of `graph_memory_bytes`.
+const CACHE_MEMORY_DIVISOR: u64 = 8;
+/// A slot of a hash table, with its control byte and its part of the empty slots.
+const SLOT_BYTES: usize = 38;
 
 /// What every share of one finished job gives access to.
 pub(crate) struct SharedJob {
@@ -16,6 +22,8 @@ pub(crate) struct SharedJob {
     /// Further steps that may have been awaited, since a record was unreachable.
     undecided_steps: Set<Hash>,
     pub objects: tokio::sync::Mutex<SharedObjects>,
+    /// The capacity of the sets in `objects`, which stays readable while they are locked.
+    object_slot_count: AtomicUsize,
 }
 
 /// The job's inputs, the results of its steps that its owner has, and all that those reach.
@@ -30,6 +38,48 @@ pub(crate) struct SharedObjects {
 
 pub(crate) type SharedJobCache = Mutex<Map<JobId, Arc<SharedJob>>>;
 
+/// Yields a recipient's shared jobs one at a time, since together they may exceed the node's memory.
+/// It omits those whose descriptions or reports are lost or unreachable.
+pub(crate) struct SharedJobReader<'a> {
+    storage: &'a Storage,
+    entries: std::vec::IntoIter<JobEntry>,
+    error: Option<JobError>,
+    has_undecided_steps: bool,
+}
+
+impl SharedJobReader<'_> {
+    pub async fn read_next_job(&mut self) -> Option<Arc<SharedJob>> {
+        for entry in &mut self.entries {
+            let cached = self.storage.shared_jobs.lock().get(&entry.id).cloned();
+            let result = match cached {
+                Some(job) => Ok(job),
+                None => self.storage.load_shared_job(entry).await,
+            };
+            match result {
+                Ok(job) => {
+                    self.has_undecided_steps |= !job.undecided_steps.is_empty();
+                    return Some(job);
+                }
+                Err(JobError::Lost(_) | JobError::Released(_)) => {}
+                Err(error) => self.error = Some(error),
+            }
+        }
+        None
+    }
+
+    /// Fails if an unreachable job was omitted so far. A share needs no consent, so that must not
+    /// block a request that does not depend on it.
+    pub fn check_reachability(&self) -> Result<(), JobError> {
+        self.error.clone().map_or(Ok(()), Err)
+    }
+
+    /// Also fails if a yielded job may share further steps, and their results.
+    pub fn check_completeness(&self) -> Result<(), JobError> {
+        self.check_reachability()?;
+        (!self.has_undecided_steps).then_some(()).ok_or_else(create_unreachable_record_error)
+    }
+}
+
 impl SharedObjects {
     pub fn names_object(&self, hash: &Hash) -> bool {
         self.hashes.contains(hash) || self.unread_hashes.contains(hash)
@@ -41,23 +91,22 @@ impl SharedJob {
         self.entry.spec.tenant
     }
 
-    /// Fails if the job may share further steps, and their results.
-    pub fn check_completeness(&self) -> Result<(), JobError> {
-        self.undecided_steps.is_empty().then_some(()).ok_or_else(create_unreachable_record_error)
-    }
-
     /// Fails if it is unknown whether the job shares one of `computations`.
     pub fn check_steps(&self, computations: &[Hash]) -> Result<(), JobError> {
-        self.check_completeness().or_else(|error| {
-            let is_undecided = computations.iter().any(|hash| self.undecided_steps.contains(hash));
-            if is_undecided { Err(error) } else { Ok(()) }
-        })
+        let is_decided = self.undecided_steps.is_empty()
+            || !computations.iter().any(|hash| self.undecided_steps.contains(hash));
+        is_decided.then_some(()).ok_or_else(create_unreachable_record_error)
     }
-}
 
-/// The one exception to "a memo hit is the tenant's own".
-pub(crate) fn is_shared_step(jobs: &[Arc<SharedJob>], computation: &Hash) -> bool {
-    jobs.iter().any(|job| job.steps.contains(computation))
+    /// Removes the job's steps from `computations`, and yields them. They are the one exception to
+    /// "a memo hit is the tenant's own".
+    pub fn extract_steps(&self, computations: &mut Vec<Hash>) -> impl Iterator<Item = Hash> {
+        computations.extract_if(.., |hash| self.steps.contains(hash))
+    }
+
+    fn measure_bytes(&self) -> u64 {
+        (SLOT_BYTES * (self.steps.capacity() + self.object_slot_count.load(Relaxed))) as u64
+    }
 }
 
 fn has_expiring_share(shares: &Shares, tenant: TenantId) -> bool {
@@ -116,47 +165,18 @@ impl Storage {
         Ok(entries)
     }
 
-    /// Like [`Self::list_shared_entries`], without the jobs whose descriptions or reports are lost.
-    pub(crate) async fn load_shared_jobs(
-        &self,
-        recipient: TenantId,
-    ) -> Result<Vec<Arc<SharedJob>>, JobError> {
-        let (jobs, result) = self.try_load_shared_jobs(recipient).await;
-        result.map(|()| jobs)
-    }
-
-    /// The jobs of [`Self::load_shared_jobs`] that can be loaded now, and an error if more may be shared.
-    /// A share needs no consent, so it must not block a request that does not depend on it.
-    pub(crate) async fn load_reachable_shared_jobs(
-        &self,
-        recipient: TenantId,
-    ) -> (Vec<Arc<SharedJob>>, Result<(), JobError>) {
-        let (jobs, result) = self.try_load_shared_jobs(recipient).await;
-        let result = result.and(jobs.iter().try_for_each(|job| job.check_completeness()));
-        (jobs, result)
-    }
-
-    async fn try_load_shared_jobs(
-        &self,
-        recipient: TenantId,
-    ) -> (Vec<Arc<SharedJob>>, Result<(), JobError>) {
-        let (mut jobs, mut result) = (Vec::new(), Ok(()));
-        let entries = match self.list_shared_entries(recipient).await {
-            Ok(entries) => entries,
-            Err(error) => return (jobs, Err(error)),
+    /// Reads the jobs of [`Self::list_shared_entries`].
+    pub(crate) async fn open_shared_jobs(&self, recipient: TenantId) -> SharedJobReader<'_> {
+        let (entries, error) = match self.list_shared_entries(recipient).await {
+            Ok(entries) => (entries, None),
+            Err(error) => (Vec::new(), Some(error)),
         };
-        for entry in entries {
-            let cached = self.shared_jobs.lock().get(&entry.id).cloned();
-            match cached {
-                Some(job) => jobs.push(job),
-                None => match self.load_shared_job(entry).await {
-                    Ok(job) => jobs.push(job),
-                    Err(JobError::Lost(_) | JobError::Released(_)) => {}
-                    Err(error) => result = Err(error),
-                },
-            }
+        SharedJobReader {
+            storage: self,
+            entries: entries.into_iter(),
+            error,
+            has_undecided_steps: false,
         }
-        (jobs, result)
     }
 
     /// A job with undecided steps is not cached.
@@ -180,12 +200,38 @@ impl Storage {
             steps
         });
         let undecided_steps = self.add_awaited_steps(&graph, &hashes, &mut steps).await;
-        let mut job =
-            Arc::new(SharedJob { entry, steps, undecided_steps, objects: Default::default() });
+        let mut job = Arc::new(SharedJob {
+            entry,
+            steps,
+            undecided_steps,
+            objects: Default::default(),
+            object_slot_count: AtomicUsize::new(0),
+        });
         if job.undecided_steps.is_empty() {
             job = self.shared_jobs.lock().entry(job.entry.id).or_insert(job).clone();
+            self.evict_if_cache_is_full(&job);
         }
         Ok(job)
+    }
+
+    /// Call it when `objects`, which are those of `job`, have grown.
+    pub(crate) fn count_shared_objects(&self, job: &SharedJob, objects: &SharedObjects) {
+        let slot_count = objects.hashes.capacity() + objects.unread_hashes.capacity();
+        job.object_slot_count.store(slot_count, Relaxed);
+        self.evict_if_cache_is_full(job);
+    }
+
+    /// A miss reads every shared job in turn, so evicting the oldest would leave it no hit.
+    fn evict_if_cache_is_full(&self, job: &SharedJob) {
+        if self.measure_shared_job_cache() > self.options.graph_memory_bytes / CACHE_MEMORY_DIVISOR
+        {
+            self.shared_jobs.lock().remove(&job.entry.id);
+        }
+    }
+
+    /// In bytes.
+    pub fn measure_shared_job_cache(&self) -> u64 {
+        self.shared_jobs.lock().values().map(|job| job.measure_bytes()).sum()
     }
 
     pub(crate) fn evict_unshared_jobs(&self) {

@@ -7,7 +7,8 @@ use crate::partitioned_jobs::partition_every_job;
 use hashfold_control::Share;
 use hashfold_model::{Hash, JobId, Object, TenantId};
 use hashfold_node::{
-    Answer, AnswerStatus, DeletionStatus, JobError, JobOptions, RefUpdate, extract_ancestry,
+    Answer, AnswerStatus, DeletionStatus, JobError, JobOptions, ObjectStatus, RefUpdate,
+    extract_ancestry,
 };
 use hashfold_replication::StoreError;
 use serde_json::{Value, json};
@@ -254,6 +255,38 @@ async fn step_that_the_owner_had_through_a_share_is_free() {
     node.jobs.submit_job(recipient, job, description.into(), JobOptions::default()).await.unwrap();
     let report = node.jobs.wait_for_report(recipient, job).await.unwrap();
     assert_eq!(report.status.totals.execution_count, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn shared_jobs_that_exceed_their_cache_stay_readable_and_free() {
+    const GRAPH_MEMORY_BYTES: u64 = 8 << 20;
+    let mut cluster =
+        Cluster::start_with_options(3, |options| options.graph_memory_bytes = GRAPH_MEMORY_BYTES)
+            .await;
+    let module = cluster.upload_module("toolbox").await;
+    let (node, owner) = (cluster.get_gateway().clone(), cluster.create_tenant("owner").await);
+    let create_output = |text: &str| create_step(text, "toolbox", &format!("echo {text}"), &[]);
+    let common_steps = Vec::from_iter((0..1000).map(|index| create_output(&index.to_string())));
+    let texts = Vec::from_iter((0..20).map(|night| format!("night-{night}")));
+    for (night, text) in (200..).zip(&texts) {
+        let graph =
+            parse_graph(&[&[module.clone(), create_output(text)], &common_steps[..]].concat());
+        let job = JobId([night; 16]);
+        node.jobs.submit_job(owner, job, graph.encode().into(), <_>::default()).await.unwrap();
+        node.jobs.wait_for_report(owner, job).await.unwrap();
+        let share = Share { owner, job, recipient: TENANT, expires_at_ms: None };
+        node.retention.share_job(share, None).await.unwrap();
+    }
+    let lines =
+        Vec::from_iter([module].into_iter().chain(texts.iter().map(|text| create_output(text))));
+    let keys = parse_graph(&lines).compute_hashes();
+    let answers = node.jobs.lookup_readable_results(TENANT, &keys).await.unwrap();
+    let hashes = Vec::from_iter(answers.iter().map(|answer| answer.get_result().unwrap().hash));
+    let statuses = node.retention.locate_readable_objects(TENANT, &hashes).await;
+    assert!(statuses.iter().all(|status| matches!(status, ObjectStatus::Readable(_))));
+    assert_eq!(count_executions(&mut cluster, &lines).await, 0);
+    let cache_bytes = node.storage.measure_shared_job_cache();
+    assert!((1..=GRAPH_MEMORY_BYTES / 8).contains(&cache_bytes), "{cache_bytes} bytes");
 }
 
 /// Shares a job on a blob that `TENANT` lacks. Returns the blob, and the lines of the job's objects.

@@ -1,0 +1,14 @@
+# The jobs that were shared with a tenant took a node beyond `--memory`
+
+**Found by** the independent test of the core.
+
+**Symptom.** With 100 shared jobs of 120,000 steps, one lookup of the recipient took a node with `--memory 768MiB` from 119 to 886 MiB, where it stayed.
+
+**Cause.** A request loaded all of a recipient's shared jobs at once, and the node cached each until its share ended.
+
+**Fix.** A request reads them one at a time (`SharedJobReader`), and a lookup or a download stops once it has no miss left. The cache
+takes an eighth of the memory for graphs, and keeps the jobs that fit first.
+
+**Test.** `shared_jobs_that_exceed_their_cache_stay_readable_and_free` in `crates/node/tests/cluster/shares.rs`.
+
+**Cost.** Each miss decodes the jobs that do not fit again, and each of the recipient's submissions does so three or four times. An index on disk would avoid that.
