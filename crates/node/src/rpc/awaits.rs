@@ -26,9 +26,12 @@ pub enum AwaitStatus {
     Ended(CheckedOutcomes),
     /// The other evaluation waits for the sender's.
     Cyclic,
+    /// The sender is marked down, so its evaluation may never proceed.
+    SenderDown,
 }
 
 /// Registers the sender's evaluation with the steps that it will execute, unless others have some.
+/// A sender that is marked down gets `None`.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct RegisterSteps {
     pub evaluation: RegisterAwait,
@@ -39,7 +42,7 @@ pub struct RegisterSteps {
     /// Whether the registry waits for those others to end before it replies.
     pub may_wait: bool,
 }
-define_rpc!(RegisterSteps, 455, StepsStatus);
+define_rpc!(RegisterSteps, 455, Option<StepsStatus>);
 
 #[derive(Serialize, Deserialize)]
 pub struct StepsStatus {

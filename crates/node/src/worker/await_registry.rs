@@ -193,6 +193,9 @@ impl AwaitRegistry {
 impl Worker {
     pub(super) fn register_await_handlers(&self) {
         self.register(|worker, from, request: RegisterAwait| async move {
+            if !worker.get_view().is_up(from) {
+                return AwaitStatus::SenderDown;
+            }
             let result = worker.await_registry.0.lock().register_await(from, request);
             match result {
                 Ok(status) => status,
@@ -203,7 +206,8 @@ impl Worker {
             }
         });
         self.register(|worker, from, request: RegisterSteps| async move {
-            worker.await_registry.register_steps(from, request).await
+            worker.get_view().is_up(from).then_some(())?;
+            Some(worker.await_registry.register_steps(from, request).await)
         });
         self.register(|worker, from, EndAwait { key, serial, checked_outcomes }| async move {
             let mut entries = worker.await_registry.0.lock();

@@ -107,7 +107,7 @@ impl Registration<'_> {
         worker.control.run_while_up(self.registry, call).await?.ok()
     }
 
-    /// Returns [`StepsStatus::remaining_steps`], or `None` without a reply.
+    /// Returns [`StepsStatus::remaining_steps`], or `None` if the registry refuses or is silent.
     async fn register_steps(
         &self,
         request: &NestedRequest,
@@ -116,7 +116,8 @@ impl Registration<'_> {
     ) -> Option<Option<Vec<u64>>> {
         let scope = hash_scope(&request.context, self.earlier_count).get_prefix();
         let message = RegisterSteps { evaluation: self.request, scope, steps, may_wait };
-        let StepsStatus { remaining_steps, checked_outcomes } = self.call_registry(message).await?;
+        let StepsStatus { remaining_steps, checked_outcomes } =
+            self.call_registry(message).await??;
         request.cache.checked_outcomes.lock().extend(checked_outcomes);
         Some(remaining_steps)
     }
@@ -257,7 +258,7 @@ impl Worker {
                     tracing::trace!(target: "mechanism", "shared await");
                     request.cache.checked_outcomes.lock().extend(outcomes.iter().copied());
                 }
-                AwaitStatus::Cyclic => {}
+                AwaitStatus::Cyclic | AwaitStatus::SenderDown => {}
             }
             registration.is_refused = true;
             return None;

@@ -2,7 +2,7 @@
 
 use crate::harness::{Cluster, TENANT, create_step, get_error, parse_graph};
 use hashfold_model::Kind;
-use hashfold_node::{AnswerStatus, JobOptions, NodeOptions};
+use hashfold_node::{AnswerStatus, JobOptions, JobState, NodeOptions};
 use serde_json::{Value, json};
 use std::{collections::BTreeSet, time::Duration};
 use tokio::time::sleep;
@@ -139,30 +139,31 @@ async fn awaits_of_a_random_graph_survive_the_crash_of_any_node() {
 /// The node still answers one other follower, which is the registry of some of the jobs.
 #[tokio::test(start_paused = true)]
 async fn awaits_do_not_wait_for_a_node_that_is_marked_down() {
-    /// In simulated time. After this long, the node would give up its silent runs anyway.
-    const SILENCE_TIMEOUT: Duration = Duration::from_secs(20);
-    const JOB_COUNT: usize = 10;
+    /// In simulated time. After 20 s, the node would give up its silent runs anyway.
+    const TIMEOUT: Duration = Duration::from_secs(15);
+    const JOB_COUNT: usize = 30;
+    const DEPTH: usize = 20;
     let mut cluster = start_cluster().await;
     sleep(Duration::from_secs(5)).await;
     let leader = cluster.get_gateway().control().get_status().leader.unwrap();
     let followers = Vec::from_iter((1..5).filter(|node| *node != leader));
     let (isolated_node, peer) = (followers[0], followers[1]);
     let (mut lines, mut jobs) = (create_levels(&mut cluster, "echo 1").await, Vec::new());
-    lines.truncate(2 + 2 * 12);
+    lines.truncate(2 + 2 * DEPTH);
     for index in 0..JOB_COUNT {
         lines[2] = create_step("sum-0", "toolbox", &format!("spin 100000000 echo {index}"), &[]);
         jobs.push(cluster.submit_graph(&parse_graph(&lines), JobOptions::default()).await);
     }
-    while count_executions(&cluster) < 12 * JOB_COUNT as u64 {
+    while count_executions(&cluster) < (DEPTH * JOB_COUNT) as u64 {
         sleep(Duration::from_millis(1)).await;
     }
     let is_cut = |node: &u32| ![isolated_node, peer].contains(node);
     cluster.network.partition(&[isolated_node], &Vec::from_iter((0..5).filter(is_cut)));
     let start_time = tokio::time::Instant::now();
     for job in jobs {
-        cluster.wait_for_report(job).await;
+        assert_eq!(cluster.wait_for_report(job).await.status.state, JobState::Succeeded);
     }
-    assert!(start_time.elapsed() < SILENCE_TIMEOUT, "{:?}", start_time.elapsed());
+    assert!(start_time.elapsed() < TIMEOUT, "{:?}", start_time.elapsed());
 }
 
 #[tokio::test(start_paused = true)]
