@@ -3,6 +3,7 @@
 use super::origins::Candidate;
 use super::{Jobs, StepScope};
 use crate::coordinator::{RunDriver, RunGoal};
+use crate::services::{QUEUED_APPLICATION_BYTES, STEP_STATE_BYTES};
 use crate::storage::Description;
 use crate::types::{
     Answer, AnswerStatus, FAULT_MESSAGE, FailureKind, JobError, JobOptions, StoredReport,
@@ -13,6 +14,9 @@ use hashfold_model::{Edge, Graph, GraphBuilder, Hash, JobId, Kind, Label, Map, S
 use hashfold_scheduler::{CheckPurpose, Progress, RunContext, StepResolution, mark_ancestors};
 use std::{collections::BTreeSet, sync::Arc};
 
+/// The run of a verification is no job, so only its request counts its memory.
+const CHECKED_STEP_BYTES: u64 = STEP_STATE_BYTES + QUEUED_APPLICATION_BYTES;
+
 impl Jobs {
     /// Returns the step's outcome through a job, which recomputes it if its bytes are gone.
     pub async fn evaluate_step(
@@ -20,22 +24,25 @@ impl Jobs {
         scope: impl Into<StepScope>,
         computation: Hash,
     ) -> Result<Answer, JobError> {
-        match self.run_ancestry(scope.into(), computation).await {
+        match self.run_ancestry(scope.into(), computation, 0).await {
             Ok((answer, ..)) => Ok(answer),
             Err(JobError::NotFound) => Ok(create_unknown_answer(computation)),
             Err(error) => Err(error),
         }
     }
 
+    /// The task's request reserves `step_bytes` for each step of the ancestry before the job starts.
     async fn run_ancestry(
         &self,
         scope: StepScope,
         computation: Hash,
+        step_bytes: u64,
     ) -> Result<(Answer, Arc<Graph>, JobId), JobError> {
         let Candidate { job: parent, graph, step, .. } =
             self.locate_step(scope, computation).await?;
         let ancestry =
             Arc::new(self.run_in_place(graph.step_count(), || extract_ancestry(&graph, step)));
+        self.reserve_read_memory(computation, step_bytes * ancestry.step_count() as u64).await;
         let (mut answers, job) =
             self.evaluate_within_limit(scope, parent, &ancestry, &[computation]).await?;
         Ok((Answer { name: None, ..answers.swap_remove(0) }, ancestry, job))
@@ -131,10 +138,11 @@ impl Jobs {
         covers_ancestry: bool,
     ) -> Result<Answer, JobError> {
         let scope @ StepScope { tenant, .. } = scope.into();
-        let (answer, graph, job) = match self.run_ancestry(scope, computation).await {
-            Err(JobError::NotFound) => return Ok(create_unknown_answer(computation)),
-            result => result?,
-        };
+        let (answer, graph, job) =
+            match self.run_ancestry(scope, computation, CHECKED_STEP_BYTES).await {
+                Err(JobError::NotFound) => return Ok(create_unknown_answer(computation)),
+                result => result?,
+            };
         let publication = self.control.lookup_publications(tenant, &[computation]).await?;
         let outcome = match (&publication[0], &answer.status) {
             (Lookup::Found(outcome), _) => *outcome,

@@ -161,3 +161,26 @@ async fn json_body_is_not_decoded_on_a_full_node() {
     // A request may have only 1,024 keys.
     assert_eq!(send().await.status(), StatusCode::PAYLOAD_TOO_LARGE);
 }
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_verifications_of_large_ancestries_are_limited() {
+    let mut cluster = Cluster::start_with_options(3, |options| {
+        let processor = SimulatedProcessor::default();
+        processor.set_slowdown_factor(300);
+        (options.check_rate, options.processor) = (0.0, Arc::new(processor));
+        options.graph_memory_bytes = 16 << 20;
+    })
+    .await;
+    let names = Vec::from_iter((0..1100).map(|index| index.to_string()));
+    let create_leaf =
+        |name: &String| create_step(name, "toolbox", &format!("spin 100000 echo {name}"), &[]);
+    let mut lines = vec![cluster.upload_module("toolbox").await];
+    lines.extend(names.iter().map(create_leaf));
+    let inputs = Vec::from_iter(names.iter().map(String::as_str));
+    lines.push(create_step("output", "toolbox", "echo output", &inputs));
+    let computation = cluster.run_lines(&lines).await.outputs[0].computation;
+    let route = format!("POST /v1/computations/{computation}/verify?ancestry=true");
+    // Each takes 1.4 MiB of the 4 MiB for reads, and one may exceed that.
+    let admitted_count = count_admitted_requests(&open_gateway(&cluster), &route, 8).await;
+    assert!((1..=3).contains(&admitted_count), "{admitted_count} verifications");
+}

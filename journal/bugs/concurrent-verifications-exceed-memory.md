@@ -1,0 +1,14 @@
+# Concurrent verifications took a node beyond `--memory`
+
+**Found by** the independent test of the core. `84dff27` has it too.
+
+**Symptom.** 400 concurrent `verify --ancestry` of steps with 1,100 ancestors took a node with `--memory 768MiB` to 1,070 MiB. None was refused.
+
+**Cause.** The run that repeats the steps is no job, so no limit on jobs or graphs counted it.
+
+**Fix.** The request reserves 1,328 bytes for each step of the ancestry in the memory for reads, before its evaluation starts.
+
+**Test.** `concurrent_verifications_of_large_ancestries_are_limited` in `crates/node/tests/cluster/limits/requests.rs`.
+
+**Cost.** A verification that does not fit waits for 10 s, and then gets status 429. A very large one can keep its tenant's other large reads waiting.
+Like every read below 1 MiB, an ancestry of fewer than 790 steps is not counted.
