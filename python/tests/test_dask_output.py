@@ -338,6 +338,17 @@ def test_netcdf_template_is_a_complete_file(lazy: xr.Dataset, tmp_path: Path, en
     xr.testing.assert_equal(xr.load_dataset(path), (SERIES + 1).drop_vars(["time", "x"]))
 
 
+@pytest.mark.parametrize("engine", ["netcdf4", "h5netcdf"])
+def test_deferred_write_with_text_replaces_a_file(
+    lazy: xr.Dataset, tmp_path: Path, engine: Any
+) -> None:
+    names = xr.DataArray(np.array([*"abcdef"], object), dims="time")
+    mixed = create_mixed_dataset(lazy).assign(name=names.chunk())
+    path = write_earlier_output(tmp_path, "to_netcdf")
+    mixed.to_netcdf(path, engine=engine, unlimited_dims="time", compute=False).compute()
+    xr.testing.assert_equal(xr.load_dataset(path), (SERIES + 1).assign(name=names))
+
+
 def test_failed_deferred_write_keeps_a_relative_link_on_another_file_system(
     lazy: xr.Dataset, tmp_path: Path
 ) -> None:

@@ -16,6 +16,9 @@ from hashfold.arrays.expressions.storage import StoredArray, StoredFile
 from hashfold.arrays.input.netcdf import open_netcdf
 from hashfold.graph import format_file_version
 
+# From the readers, for an absent variable or for a type such as text, which has no stored array.
+FORMAT_ERRORS = (AttributeError, LookupError, RuntimeError, TypeError, ValueError)
+
 
 def map_variable_paths(item: Any, group: str | None) -> dict[str, xr.Variable]:
     """The variables of `item`, by the paths at which `to_netcdf` stores them in `group`."""
@@ -57,12 +60,12 @@ def hash_variables(path: Path, variable_paths: Iterable[str]) -> dict[str, str]:
         groups.setdefault(variable_path.rpartition("/")[0], []).append(variable_path)
     hashes = {}
     for group, members in groups.items():
-        with contextlib.suppress(KeyError, ValueError), path.open("rb") as stream:
+        with contextlib.suppress(*FORMAT_ERRORS), path.open("rb") as stream:
             status = os.fstat(stream.fileno())
             file = StoredFile(str(path), status.st_size, format_file_version(status))
             with open_netcdf(file, group) as container:
                 for member in members:
-                    with contextlib.suppress(KeyError, ValueError):
+                    with contextlib.suppress(*FORMAT_ERRORS):
                         if array := container.index_variable(member.rpartition("/")[2]):
                             hashes[member] = hash_chunks(stream.fileno(), array)
     return hashes
