@@ -1,4 +1,4 @@
-//! The replicas and shards that a draining node has handed off, but keeps for a rolling backup.
+//! The replicas and shards that a node has handed off, but keeps for a rolling backup.
 //!
 //! The new holders may have been copied before they received a part, so only this node's copy would have
 //! it. A *retired* part has met the conditions for a drop (I8), and this process treats it as absent. A
@@ -6,10 +6,17 @@
 
 use crate::repair::ReplicaScanner;
 use crate::state::State;
-use hashfold_model::{Hash, MemberRole, NodeIndex, Set, ShardId};
+use futures::future::join_all;
+use hashfold_model::{Hash, MemberRole, NodeIndex, NodeList, Set, ShardId};
 use hashfold_store::Shard;
 use parking_lot::Mutex;
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet};
+use std::{sync::Arc, time::Duration};
+use tokio::time::{Instant, sleep};
+
+/// After this time, a node that does not drain repeats the handoff of a retired replica.
+const MAX_RETIREMENT_DURATION: Duration = Duration::from_secs(6 * 3600);
+const SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(30);
 
 /// It may also list parts that were collected or found damaged since.
 #[derive(Default)]
@@ -73,6 +80,42 @@ impl State {
             return Ok(());
         }
         self.run_blocking(move |state| state.store.remove_copies(&hashes)).await
+    }
+
+    /// Like [`Self::release_replicas`], for the hashes that each list of holders has confirmed. A node that
+    /// does not drain retires a replica only if none of its holders is known to be uncopied.
+    pub async fn release_replica_groups(
+        self: &Arc<Self>,
+        groups: BTreeMap<NodeList, Vec<Hash>>,
+    ) -> hashfold_store::Result<()> {
+        let holders = Vec::from_iter(BTreeSet::from_iter(groups.keys().flatten().copied()));
+        let may_retire = !self.is_draining() && self.stop_check_marker.may_backup_be_running();
+        let checks = groups.keys().map(|holders| async move {
+            may_retire && self.may_backup_need_parts(holders, 1).await
+        });
+        let are_needed = join_all(Vec::from_iter(checks)).await;
+        let (mut retired_hashes, mut other_hashes) = (Vec::new(), Vec::new());
+        for (hashes, is_needed) in groups.into_values().zip(are_needed) {
+            if is_needed { &mut retired_hashes } else { &mut other_hashes }.extend(hashes);
+        }
+        if !retired_hashes.is_empty() {
+            self.retired_parts.replicas.lock().extend(retired_hashes.iter().copied());
+            self.tasks.spawn(self.clone().reactivate_replicas_later(retired_hashes));
+        }
+        self.release_replicas(other_hashes, &holders).await
+    }
+
+    /// The next handoff of `hashes` drops them if the backup has ended, or if the disk lacks space.
+    async fn reactivate_replicas_later(self: Arc<Self>, hashes: Vec<Hash>) {
+        let deadline = Instant::now() + MAX_RETIREMENT_DURATION;
+        while Instant::now() < deadline && self.has_space_for_surplus_parts() {
+            sleep(SPACE_CHECK_INTERVAL).await;
+        }
+        if !self.is_draining() {
+            let mut replicas = self.retired_parts.replicas.lock();
+            hashes.iter().for_each(|hash| _ = replicas.remove(hash));
+            self.repair.request_object_handoff();
+        }
     }
 
     /// Ends the handoff of the marked shards `ids`, whose blob `holders` have confirmed.

@@ -20,7 +20,7 @@ use hashfold_model::{
     REPLICA_COUNT, Set,
 };
 use hashfold_store::Replica;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep};
 
@@ -300,8 +300,8 @@ impl<'a> Pass<'a> {
         self.place_replicas(&objects, &mut confirmations).await;
         self.place_on_substitutes(&objects, &mut confirmations).await;
 
-        let (mut new_records, mut dropped_hashes) = (Vec::new(), Vec::new());
-        let (mut failed_hashes, mut new_holders) = (Set::default(), BTreeSet::new());
+        let (mut new_records, mut failed_hashes) = (Vec::new(), Set::default());
+        let mut dropped_hashes = BTreeMap::<NodeList, Vec<Hash>>::new();
         for (((handle, position, holders), mut confirmed), record) in
             objects.into_iter().zip(confirmations).zip(records)
         {
@@ -320,8 +320,8 @@ impl<'a> Pass<'a> {
                 let others = Set::from_iter(confirmed.iter().filter(|n| **n != state.local_index));
                 assert_eq!(others.len(), confirmed.len(), "I8: {confirmed:?} justify a drop");
                 state.repair.unrecorded_copies.lock().remove(&handle.hash);
-                dropped_hashes.push(handle.hash);
-                new_holders.extend(confirmed.iter().copied());
+                confirmed.sort_unstable();
+                dropped_hashes.entry(confirmed.clone()).or_default().push(handle.hash);
             } else if !holders.contains(&state.local_index) {
                 state.repair.request_object_handoff();
             }
@@ -335,18 +335,20 @@ impl<'a> Pass<'a> {
         }
         // A record that keeps another placement may still name this node.
         failed_hashes.extend(self.write_placements(new_records).await);
-        dropped_hashes.retain(|hash| !failed_hashes.contains(hash));
+        dropped_hashes.retain(|_, hashes| {
+            hashes.retain(|hash| !failed_hashes.contains(hash));
+            !hashes.is_empty()
+        });
         if !dropped_hashes.is_empty() {
-            let dropped_count = dropped_hashes.len() as u64;
-            let removed =
-                state.release_replicas(dropped_hashes, &Vec::from_iter(new_holders)).await;
+            let dropped_count = dropped_hashes.values().map(|hashes| hashes.len() as u64).sum();
+            let removed = state.release_replica_groups(dropped_hashes).await;
             self.failure_count += log_storage_error(removed).map_or(dropped_count, |()| 0);
         }
         let failed = replicas.into_iter().filter(|copy| failed_hashes.contains(&copy.handle.hash));
         self.failed_replicas.extend(failed);
     }
 
-    /// Whether the local copy, the `confirmed` ones and those that `record` names on later substitutes
+    /// Whether the local copy, the `confirmed` ones and those that `record` names on other substitutes
     /// are a full set of replicas, and each of the other `holders` has refused a copy. It justifies no drop.
     fn is_substitute(
         &self,
@@ -358,10 +360,16 @@ impl<'a> Pass<'a> {
         let is_settled =
             |node: &NodeIndex| confirmed.contains(node) || self.failed_nodes.contains(*node);
         let candidates = list_candidates(self.router.view(), position, MAX_ATTEMPTS_PER_ITEM, None);
-        let mut substitutes = candidates.iter().skip_while(|n| **n != self.state.local_index);
+        let local_index = self.state.local_index;
+        let Some(rank) = candidates.iter().position(|node| *node == local_index) else {
+            return false;
+        };
+        // An earlier substitute rejects a confirmation during its own handoff of the object.
+        let is_rejecting = |node: &&NodeIndex| !is_settled(node) && self.router.is_live(**node);
+        let substitutes =
+            candidates[..rank].iter().filter(is_rejecting).chain(&candidates[rank + 1..]);
         let is_recorded = |node: &&_| record.is_some_and(|r| r.placement.holders.contains(node));
-        substitutes.next().is_some()
-            && confirmed.len() + 1 + substitutes.filter(is_recorded).count() >= REPLICA_COUNT
+        confirmed.len() + 1 + substitutes.filter(is_recorded).count() >= REPLICA_COUNT
             && holders.iter().all(is_settled)
             && self.failed_nodes.have_answered(&self.router, holders)
     }

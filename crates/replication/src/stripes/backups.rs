@@ -115,7 +115,7 @@ impl StopCheckMarker {
         status.is_restart_unclassified || self.read_clock_ms() < status.marker.copied_until_ms
     }
 
-    fn may_backup_be_running(&self) -> bool {
+    pub fn may_backup_be_running(&self) -> bool {
         self.may_be_copied() || self.read_clock_ms() < self.status.lock().check_expiry_ms
     }
 
@@ -219,14 +219,17 @@ impl State {
         log_storage_error(self.run_blocking(|state| state.stop_check_marker.write_file()).await);
     }
 
+    pub fn has_space_for_surplus_parts(&self) -> bool {
+        self.store.has_space_for(self.store.get_usage().durable_bytes / HEADROOM_DIVISOR)
+    }
+
     /// Whether fewer than `required_count` of `holders` are known not to have been copied before this node.
     pub async fn may_backup_need_parts(
         &self,
         holders: &[NodeIndex],
         required_count: usize,
     ) -> bool {
-        let headroom_bytes = self.store.get_usage().durable_bytes / HEADROOM_DIVISOR;
-        if !self.is_voter() || !self.store.has_space_for(headroom_bytes) {
+        if !self.is_voter() || !self.has_space_for_surplus_parts() {
             return false;
         }
         let may_be_running = self.stop_check_marker.may_backup_be_running();

@@ -162,6 +162,26 @@ async fn a_drain_uses_a_substitute_for_a_full_holder() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_copies_on_substitutes_whose_handoffs_overlap_are_not_misplaced() {
+    let (cluster, blob) = (TestCluster::start(6), create_blob(0, 8 << 20));
+    for holder in cluster.list_expected_holders(POSITION) {
+        cluster.get_node(holder).disk.set_capacity(Some(4 << 20));
+    }
+    cluster.get_replication(0).store_objects(TENANT, POSITION, vec![blob.clone()]).await.unwrap();
+    let hash = blob.handle().hash;
+    let substitutes = cluster.list_object_holders(&hash);
+    assert_eq!(substitutes.len(), 3);
+    // A node's handoff holds such a mark.
+    let mark_object = |node: &u32| cluster.get_replication(*node).state.mark_objects(vec![hash]);
+    let _marks = Vec::from_iter(substitutes.iter().map(mark_object));
+    sleep(Duration::from_secs(120)).await;
+    for node in &cluster.nodes {
+        assert_eq!(node.replication.get_health().misplaced_object_count, 0);
+    }
+    assert_eq!(count_intact_copies(&cluster, &blob), 3);
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_third_copy_on_a_substitute_for_a_full_holder_is_not_misplaced() {
     let (cluster, blob) = (TestCluster::start(5), create_blob(0, 8 << 20));
     let full_disk = &cluster.get_node(cluster.list_expected_holders(POSITION)[0]).disk;

@@ -119,6 +119,39 @@ async fn a_rolling_restart_and_a_stop_check_each_expire_after_a_week() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn substitutes_keep_their_replicas_for_a_rolling_backup_until_they_lack_space() {
+    let mut cluster = start_cluster(6);
+    let blobs = create_placed_blobs(0..200);
+    (0..3).for_each(|node| cluster.get_node(node).disk.set_capacity(Some(0)));
+    cluster.get_replication(3).store_placed_objects(TENANT, blobs.clone()).await.unwrap();
+    let count_replicas = |cluster: &TestCluster, nodes: Range<NodeIndex>| {
+        let is_stored =
+            |hash: &&Hash| nodes.clone().any(|n| cluster.get_node(n).store.is_durable(hash));
+        list_hashes(&blobs).iter().filter(is_stored).count()
+    };
+    // The copies of nodes 0 to 2 have no blob.
+    assert_eq!(count_replicas(&cluster, 0..3), 0);
+    for node in 0..3 {
+        let time_ms = cluster.read_clock_ms();
+        join_all(cluster.nodes.iter().map(|n| n.replication.record_stop_check(time_ms))).await;
+        cluster.get_node(node).disk.set_capacity(None);
+        cluster.restart_node(node);
+        sleep(3 * GRACE_PERIOD).await;
+    }
+    cluster.check_stop().await;
+    assert_eq!(count_replicas(&cluster, 3..6), blobs.len());
+
+    let are_placed = |c: &TestCluster| blobs.iter().all(|blob| c.is_object_placed(blob));
+    assert!(!are_placed(&cluster));
+    for node in 3..6 {
+        // Only the reserve is left.
+        let disk = &cluster.get_node(node).disk;
+        disk.set_capacity(Some(disk.get_used_bytes() * 16 / 15));
+    }
+    cluster.wait_until("the substitutes have dropped their replicas", are_placed).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_drained_node_hands_off_a_retired_replica_again_once_it_has_confirmed_it() {
     let mut cluster = start_cluster(5);
     let blobs = cluster.upload_scattered_blobs(20).await;

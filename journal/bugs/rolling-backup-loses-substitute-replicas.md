@@ -1,0 +1,16 @@
+# A rolling backup lost earlier uploads if three full disks got space during it
+
+**Found by** the independent test of the operator's tools.
+
+**Symptom.** Three of six nodes had full disks, which were freed after their copies. After the restore, 2 to 7% of the earlier uploads were `lost`.
+
+**Cause.** Those uploads had all their replicas on substitutes. These were not copied yet, and dropped the replicas in favour of holders that were.
+Only a draining node kept a replica for a backup.
+
+**Fix.** Any node retires a replica if none of its new holders is known to be uncopied. One that does not drain repeats the handoff every six hours, and within
+30 s if it lacks space, so it drops the replica once the backup has ended.
+
+**Cost.** For a week after a rolling restart, a handoff frees no space on a disk that has room, unless a holder is a new node. In the week after an `ok-to-stop`,
+a handoff asks each set of holders about its restart. A deleted object's retired copy stays until the hourly sweep.
+
+**Test.** `substitutes_keep_their_replicas_for_a_rolling_backup_until_they_lack_space` in `crates/replication/src/tests/stripes/backups.rs`.
