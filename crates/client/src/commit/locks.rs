@@ -184,6 +184,11 @@ impl LockedDirectory {
         {
             return None;
         }
+        // The writer of an empty directory may be about to create its lock file. It would not notice an
+        // earlier file that this process has locked and unlinked, but it does notice this removal.
+        if fs::remove_dir(path).is_ok() {
+            return None;
+        }
         let lock = open_lock_file(&path.join(LOCK_NAME)).ok()?;
         lock.try_lock().ok()?;
         Some(Self { path: path.into(), lock: lock.into() })
@@ -211,4 +216,20 @@ impl LockedDirectory {
 
 fn wait_for_lock(file: &File) {
     while file.lock().is_err_and(|error| error.kind() == ErrorKind::Interrupted) {}
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_directory_whose_writer_has_yet_to_create_its_lock_is_never_locked_by_another() {
+        let parent = tempfile::tempdir().unwrap();
+        let output = parent.path().join("output");
+        let path = LockedDirectory::create(parent.path(), "staging-", &output).unwrap().path;
+        fs::remove_file(path.join(LOCK_NAME)).unwrap();
+        assert!(LockedDirectory::open_if_abandoned(&path, "staging-", &output).is_none());
+        // The writer then creates another directory.
+        assert_eq!(open_lock_file(&path.join(LOCK_NAME)).unwrap_err().kind(), ErrorKind::NotFound);
+    }
 }
