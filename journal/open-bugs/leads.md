@@ -73,3 +73,4 @@ Each was seen at most once, or found by reading.
 - A worker that missed a cancellation removes its unpaid outputs only when it catches up. If it stops first, they stay readable until the sweep.
 - A stopped, drained node causes reports of under-replication for at least 25 s. With two nodes down and a third damaged, three to five repairs stayed pending.
 - After an upgrade with an unacknowledged loss, some deleted objects answer `lost`. If three drained nodes of `c489607` stay down after the upgrade, backups stall and misses are `unavailable`.
+- A driver with a full disk still keeps the hashes of the backup's objects in its reserve, which [over 20 million objects could exhaust](../bugs/backup-catalog-fills-reserve.md).
