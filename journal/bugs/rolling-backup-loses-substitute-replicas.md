@@ -11,6 +11,6 @@ Only a draining node kept a replica for a backup.
 30 s if it lacks space, so it drops the replica once the backup has ended.
 
 **Cost.** For a week after a rolling restart, a handoff frees no space on a disk that has room, unless a holder is a new node. In the week after an `ok-to-stop`,
-a handoff asks each set of holders about its restart. A deleted object's retired copy stays until the hourly sweep.
+a handoff asks each set of holders about its restart. A node reads up to 100 records a second to find the retired copies of deleted objects.
 
 **Test.** `substitutes_keep_their_replicas_for_a_rolling_backup_until_they_lack_space` in `crates/replication/src/tests/stripes/backups.rs`.

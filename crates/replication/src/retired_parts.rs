@@ -17,6 +17,8 @@ use tokio::time::{Instant, sleep};
 /// After this time, a node that does not drain repeats the handoff of a retired replica.
 const MAX_RETIREMENT_DURATION: Duration = Duration::from_secs(6 * 3600);
 const SPACE_CHECK_INTERVAL: Duration = Duration::from_secs(30);
+/// Limits the rate at which the records of retired replicas are read.
+const COLLECTION_INTERVAL_PER_PART: Duration = Duration::from_millis(10);
 
 /// It may also list parts that were collected or found damaged since.
 #[derive(Default)]
@@ -106,10 +108,17 @@ impl State {
     }
 
     /// The next handoff of `hashes` drops them if the backup has ended, or if the disk lacks space.
+    /// Until then, this collects the deleted ones, since their records no longer name this node.
     async fn reactivate_replicas_later(self: Arc<Self>, hashes: Vec<Hash>) {
         let deadline = Instant::now() + MAX_RETIREMENT_DURATION;
+        let mut collected_at = Instant::now();
         while Instant::now() < deadline && self.has_space_for_surplus_parts() {
             sleep(SPACE_CHECK_INTERVAL).await;
+            let part_count = self.retired_parts.count_parts() as u32;
+            if collected_at.elapsed() >= COLLECTION_INTERVAL_PER_PART * part_count {
+                self.collect_objects(hashes.clone()).await;
+                collected_at = Instant::now();
+            }
         }
         if !self.is_draining() {
             let mut replicas = self.retired_parts.replicas.lock();
