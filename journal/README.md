@@ -10,7 +10,7 @@ Start with [the main design decisions](design.md). [Assumptions](assumptions.md)
 - [`bugs/`](bugs) has one entry for each fixed bug: who found it, its cause, its fix, its test and its cost.
 - [A 64-bit default integer](default-integers.md), [one check for every write](write-check.md), and [losses that formats cannot show](format-limits.md).
 - [Why CI failed now and then](intermittent-tests.md).
-- [What the fixes cost](cost-of-fixes.md) compares whole jobs with the release before them.
+- [What the fixes cost](cost-of-fixes.md) compares whole jobs with the release before them, and [a later entry](cost-of-later-fixes.md) with 84dff27.
 - [`open-bugs/`](open-bugs) has the causes of open bugs, the attempts that failed, and [leads that have no script](open-bugs/leads.md).
 
 ## Execution

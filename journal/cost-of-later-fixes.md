@@ -23,11 +23,11 @@ and every answer was checked. Each build ran once, 32dbf172 first, so the upload
 | A one-step job, p50 and p99, ms | not run | 54, 133 |
 
 The limit is 2.8 s. fb6507a5 took [5.5 to 6.7 s, and 9.2 to 11.8 s with nodes down](where-the-time-goes.md), on another cluster, whose upload was a fifth faster. So this run cannot
-tell whether the later fixes or the machines made the jobs with nodes down slower. Two of those three jobs finished their first 1% of the steps only after 5.7 s, against 1.1 to 1.5 s
-without faults. Each spent 2.7 to 4.6 s on its last 1%. Neither delay was traced.
+tell whether the later fixes or the machines made the jobs with nodes down slower. Two of those three jobs finished their first 1% of the steps only after 5.7 and 5.9 s, against 1.1 to 1.5 s
+without faults. All three spent 2.7 to 4.6 s on its last 1%. Neither delay was traced.
 
 ### The loss of a minority on the default path
 
 The job had 48,000 long steps over 72 GB (`--heavy-work 30000`), and nothing had packed its inputs. It was accepted after 68 s, and 119 of the 240 nodes were then stopped,
-with its coordinator. It finished after 726 s, with every answer right. Its slots were busy for 54% of all 240 machines' time, although only 50% of them were left, so the job was bound by
+with its coordinator. It finished after 726 s, with every answer right. Its slots executed for 54% of all 240 machines' time, of the 55% that the loss had left, so the job was bound by
 the survivors' cores. That is one run, without a control. The work was chosen far too high: `--heavy-work 12000` should also outlast the acceptance.
