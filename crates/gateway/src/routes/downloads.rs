@@ -8,7 +8,7 @@ use crate::{Gateway, GatewayState};
 use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
 use axum::response::{IntoResponse, Response};
 use axum::{Json, body::Body, extract::State};
-use futures::{StreamExt, TryStreamExt};
+use futures::{StreamExt, TryStreamExt, future::OptionFuture};
 use hashfold_client::api::{
     DownloadEntry, ErrorCode, MAX_BATCHED_BLOB_BYTES, ObjectRecord, binary,
 };
@@ -175,17 +175,22 @@ async fn stream_blob(
     let buffer_bytes = (end - start).min((CONCURRENT_CHUNK_COUNT as u64 + 1) * CHUNK_BYTES);
     let reservation = gateway.reserve_buffer(tenant, buffer_bytes).await?;
     let indexes = if start < end { start / CHUNK_BYTES..end.div_ceil(CHUNK_BYTES) } else { 0..0 };
+    let has_later_chunks = indexes.end - indexes.start > 1;
     let mut ranges = indexes.map(move |index| {
         let offset = start.max(index * CHUNK_BYTES);
         (offset, end.min((index + 1) * CHUNK_BYTES) - offset)
     });
     // A failure after the first chunk can only close the connection.
     let (offset, length) = ranges.next().unwrap_or_default();
-    let first_chunk =
-        match gateway.node.storage.read_or_restore_range(tenant, &blob, offset, length).await {
-            Ok(chunk) => chunk,
-            Err(missing) => return Err(gateway.explain_missing_object(missing).await),
-        };
+    let storage = &gateway.node.storage;
+    let checking =
+        OptionFuture::from(has_later_chunks.then(|| storage.fetch_blob_if_lost(tenant, &blob)));
+    let reading = storage.read_or_restore_range(tenant, &blob, offset, length);
+    let (check, first_chunk) = futures::join!(checking, reading);
+    let first_chunk = match check.transpose().and(first_chunk) {
+        Ok(chunk) => chunk,
+        Err(missing) => return Err(gateway.explain_missing_object(missing).await),
+    };
     let (replication, location) = (gateway.node.replication().clone(), blob.clone());
     let reads = futures::stream::iter(ranges).map(move |range @ (offset, length)| {
         let (replication, blob) = (replication.clone(), location.clone());

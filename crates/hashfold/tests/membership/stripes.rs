@@ -23,6 +23,16 @@ fn list_files(cluster: &Cluster, kind: &str, hash: &str) -> Vec<PathBuf> {
         .collect()
 }
 
+/// In the order of their shards.
+fn list_shard_holders(cluster: &Cluster, hash: &str) -> Vec<usize> {
+    let mut paths = list_files(cluster, "shard", hash);
+    paths.sort_by_key(|path| path.to_str()?.rsplit('.').nth(1)?.parse::<u8>().ok());
+    let parse_node_index = |path: &PathBuf| {
+        path.ancestors().nth(2)?.to_str()?.rsplit('-').next()?.parse::<usize>().ok()
+    };
+    paths.iter().filter_map(parse_node_index).collect()
+}
+
 fn remove_cached_copies(cluster: &Cluster, hash: &str) {
     for path in list_files(cluster, "blob", hash) {
         assert_eq!(path.extension().unwrap(), "cached");
@@ -104,12 +114,7 @@ fn a_protected_stripe_is_downloaded_although_only_its_first_chunk_is_readable() 
     remove_cached_copies(&cluster, &hash);
     cluster.restart();
 
-    let mut paths = list_files(&cluster, "shard", &hash);
-    paths.sort_by_key(|path| path.to_str()?.rsplit('.').nth(1)?.parse::<u8>().ok());
-    let parse_node_index = |path: &PathBuf| {
-        path.ancestors().nth(2)?.to_str()?.rsplit('-').next()?.parse::<usize>().ok()
-    };
-    let holders = Vec::from_iter(paths.iter().filter_map(parse_node_index));
+    let holders = list_shard_holders(&cluster, &hash);
     cluster.kill_nodes(&holders[1..8]);
     let (endpoint, token) =
         (cluster.get_node(holders[0]).endpoint, cluster.get_client_options().token);
@@ -121,4 +126,30 @@ fn a_protected_stripe_is_downloaded_although_only_its_first_chunk_is_readable() 
     });
     let response = call_api(&format!("GET /v1/objects/{hash}")).expect_status(200);
     assert_eq!(hash_blob(response.body), hash);
+}
+
+#[test]
+fn a_download_of_a_lost_stripe_fails_at_once_although_its_first_chunk_is_readable() {
+    let cluster = Cluster::start(16);
+    wait_until_ok_to_stop(&cluster);
+    let hash = put_large_blob(&cluster, 0);
+    let holders = list_shard_holders(&cluster, &hash);
+    cluster.kill_all_nodes();
+    remove_cached_copies(&cluster, &hash);
+    // The record's holders keep their disks, so only the stripe is lost.
+    let is_lost = |path: &PathBuf| {
+        holders[3..10].iter().any(|index| path.starts_with(cluster.get_node(*index).data_directory))
+    };
+    let paths = list_files(&cluster, "shard", &hash).into_iter().filter(is_lost);
+    assert_eq!(paths.map(|path| std::fs::remove_file(path).unwrap()).count(), 7);
+    cluster.restart();
+
+    let (endpoint, token) =
+        (cluster.get_node(holders[0]).endpoint, cluster.get_client_options().token);
+    let call_api = |route: &str| send_request(&endpoint, Some(&token), route, b"");
+    let route = format!("GET /v1/objects/{hash}");
+    wait_until("the first chunk", || call_api(&format!("{route}?length=1000")).status == 200);
+    // Without its body, a response that starts and then closes has status 200.
+    wait_until("the loss to be proven", || call_api(&route.replace("GET", "HEAD")).status == 503);
+    assert_eq!(call_api(&route).expect_status(503).parse_json()["code"], "lost");
 }

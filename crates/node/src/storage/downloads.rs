@@ -6,8 +6,28 @@ use super::Storage;
 use bytes::Bytes;
 use hashfold_model::{Hash, Location, TenantId};
 use hashfold_replication::{Missing, TransferMeter};
+use std::time::Duration;
+
+/// A silent holder rules out a proof of loss, and must not delay a download for long.
+const LOSS_PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Storage {
+    /// A lost stripe may still supply its first chunks, so one that is proven lost is fetched whole.
+    pub async fn fetch_blob_if_lost(
+        &self,
+        tenant: TenantId,
+        blob: &Location,
+    ) -> Result<(), Missing> {
+        let hashes = [blob.handle.hash];
+        let probe = self.replication.find_lost_objects(&hashes);
+        match tokio::time::timeout(LOSS_PROBE_TIMEOUT, probe).await {
+            Ok(lost_hashes) if !lost_hashes.is_empty() => {
+                self.fetch_or_restore_objects(tenant, std::slice::from_ref(blob)).await
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Brings the objects into the local store. An error names one that stays missing.
     pub async fn fetch_or_restore_objects(
         &self,
