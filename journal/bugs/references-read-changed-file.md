@@ -8,6 +8,6 @@
 
 **Fix.** Opening records all versions. A file that is absent then fails only the reads that need it.
 
-**Cost.** Opening looks up every referenced file, in 16 threads or by listing a bucket's directory.
+**Cost.** Opening looks up every referenced file, in 64 threads or by listing a bucket's directory.
 
 **Test.** `test_referenced_file_that_changes_after_opening_is_an_error`.

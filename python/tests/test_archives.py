@@ -5,6 +5,7 @@ import struct
 import zlib
 from pathlib import Path
 from typing import Any
+from unittest.mock import create_autospec
 
 import hashfold
 import numcodecs
@@ -13,6 +14,7 @@ import pandas as pd
 import pytest
 import xarray as xr
 from hashfold.arrays.array import LazyArray
+from hashfold.arrays.input.listing import Matcher
 from support import create_dataset
 
 pytestmark = [pytest.mark.usefixtures("cluster"), pytest.mark.filterwarnings("ignore")]
@@ -509,10 +511,34 @@ def test_valid_range_of_a_geotiff_masks_no_derived_result(tmp_path: Path) -> Non
     assert hashfold.open_dataset(tmp_path / "a.nc").band_data.values.tolist() == [[[1000, 0]]]
 
 
+def assert_references_are_ambiguous(path: Path, references: Any, inlines_later: bool) -> None:
+    """A NetCDF-3 file with the same references as `path` has other missing values in `tas`."""
+    import kerchunk.netCDF3
+    import kerchunk.utils
+    import netCDF4
+
+    raw = xr.load_dataset(path, decode_cf=False).tas
+    other_path = path.with_name("other.nc")
+    with netCDF4.Dataset(other_path, "w", format="NETCDF3_CLASSIC") as file:
+        file.createDimension("year", raw.size)
+        variable = file.createVariable("tas", raw.dtype, ("year",), fill_value=raw.values[0])
+        variable[:] = raw.values
+        variable.missing_value = raw.attrs.get("missing_value", raw.attrs.get("_FillValue"))
+    if inlines_later:
+        other = kerchunk.netCDF3.NetCDF3ToZarr(str(other_path), inline_threshold=0).translate()
+        other = kerchunk.utils.consolidate(kerchunk.utils.do_inline(other["refs"], 100))
+    else:
+        other = kerchunk.netCDF3.NetCDF3ToZarr(str(other_path)).translate()
+    assert other == references
+    assert hashfold.open_dataset(path).tas.notnull().values[0]
+    assert hashfold.open_dataset(other_path).tas.isnull().values[0]
+
+
 # kerchunk includes a short variable in the references.
+@pytest.mark.parametrize("has_other_variable", [False, True])
 @pytest.mark.parametrize(("fill_value", "length"), [(None, 3), (None, 1000), (-1, 1000)])
 def test_references_to_netcdf_3_keep_all_missing_values(
-    tmp_path: Path, fill_value: Any, length: int
+    tmp_path: Path, fill_value: Any, length: int, has_other_variable: bool
 ) -> None:
     import kerchunk.netCDF3
     import netCDF4
@@ -522,10 +548,16 @@ def test_references_to_netcdf_3_keep_all_missing_values(
         variable = file.createVariable("tas", "f4", ("year",), fill_value=fill_value)
         variable.missing_value = np.float32(1e20)
         variable[:2] = [280, 1e20]
-        file.createDimension("x", 1000)
-        file.createVariable("area", "f4", ("x",))[:] = 1
+        if has_other_variable:
+            file.createDimension("x", 1000)
+            file.createVariable("area", "f4", ("x",))[:] = 1
     references = kerchunk.netCDF3.NetCDF3ToZarr(str(tmp_path / "tas.nc")).translate()
     (tmp_path / "tas.json").write_text(json.dumps(references))
+    if length == 3 and not has_other_variable:
+        assert_references_are_ambiguous(tmp_path / "tas.nc", references, inlines_later=False)
+        with pytest.raises(hashfold.UnsupportedFormatError, match="inline_threshold=0"):
+            hashfold.open_dataset(tmp_path / "tas.json")
+        return
     actual = hashfold.open_dataset(tmp_path / "tas.json").tas.values
     np.testing.assert_array_equal(actual, [280] + [np.nan] * (length - 1))
 
@@ -556,14 +588,14 @@ def assert_inlined_values_match_file(
     np.testing.assert_array_equal(actual, hashfold.open_dataset(path).tas.values)
 
 
+MARKER_CASES = [
+    *(("f4", fill, missing) for fill in (None, -1, np.nan) for missing in (None, -2, np.nan)),
+    *(("i2", fill, missing) for fill in (None, -1) for missing in (None, -2)),
+]
+
+
 @pytest.mark.parametrize("name", ["tas.nc3", "tas.nc4"])
-@pytest.mark.parametrize(
-    ("dtype", "fill_value", "missing_value"),
-    [
-        *(("f4", fill, missing) for fill in (None, -1, np.nan) for missing in (None, -2, np.nan)),
-        *(("i2", fill, missing) for fill in (None, -1) for missing in (None, -2)),
-    ],
-)
+@pytest.mark.parametrize(("dtype", "fill_value", "missing_value"), MARKER_CASES)
 def test_inlined_values_have_the_markers_of_the_referenced_file(
     tmp_path: Path, name: str, dtype: str, fill_value: Any, missing_value: Any
 ) -> None:
@@ -571,12 +603,11 @@ def test_inlined_values_have_the_markers_of_the_referenced_file(
 
 
 @pytest.mark.parametrize("name", ["tas.nc3", "tas.nc4"])
-@pytest.mark.parametrize("dtype", ["f4", "i2"])
-@pytest.mark.parametrize("fill_value", [None, -1])
-@pytest.mark.parametrize("missing_value", [None, -2])
+@pytest.mark.parametrize(("dtype", "fill_value", "missing_value"), MARKER_CASES)
 def test_references_that_name_no_file_keep_their_markers_or_are_refused(
     tmp_path: Path, name: str, dtype: str, fill_value: Any, missing_value: Any
 ) -> None:
+    """kerchunk omits NetCDF-3's `_FillValue` beside `missing_value`, so any value may be one."""
     path = tmp_path / name
     if name == "tas.nc4" or (fill_value, missing_value) == (None, None):
         assert_inlined_values_match_file(path, dtype, fill_value, missing_value, False)
@@ -584,6 +615,7 @@ def test_references_that_name_no_file_keep_their_markers_or_are_refused(
     with pytest.raises(hashfold.UnsupportedFormatError, match=r"'tas'.*inline_threshold=0"):
         assert_inlined_values_match_file(path, dtype, fill_value, missing_value, False)
     references = path.with_suffix(".json")
+    assert_references_are_ambiguous(path, json.loads(references.read_text()), inlines_later=False)
     assert not hashfold.open_dataset(references, drop_variables="tas")
     unmasked = hashfold.open_dataset(references, mask_and_scale=False).tas
     assert unmasked.values[:3].tolist() == [280, -1, -2]
@@ -650,6 +682,98 @@ def test_references_to_hdf5_mask_zeros_only_as_the_file_does(
     else:
         expected = [np.nan, 3, np.nan] if attributes else [0, 3, 0]
         np.testing.assert_array_equal(hashfold.open_dataset(references)["count"].values, expected)
+
+
+def open_references(directory: Path, references: Any) -> xr.Dataset:
+    (path := directory / "references.json").write_text(json.dumps(references))
+    return hashfold.open_dataset(path)
+
+
+@pytest.mark.parametrize("engine", ["netcdf4", "h5netcdf"])
+def test_references_keep_the_marker_0_of_their_author(tmp_path: Path, engine: Any) -> None:
+    import kerchunk.hdf
+
+    dataset = xr.Dataset({"flag": ("x", np.arange(1000, dtype="i2") % 3)})
+    dataset.to_netcdf(path := tmp_path / "flag.nc", engine=engine)
+    references = kerchunk.hdf.SingleHdf5ToZarr(str(path)).translate()
+    metadata = json.loads(references["refs"]["flag/.zarray"])
+    references["refs"]["flag/.zarray"] = json.dumps(metadata | {"fill_value": 0})
+    actual = open_references(tmp_path, references).flag.values
+    np.testing.assert_array_equal(actual[:3], [np.nan, 1, 2])
+
+
+@pytest.mark.parametrize("fill_value", [0, 3])
+@pytest.mark.parametrize("length", [3, 3000])
+def test_merged_references_do_not_mask_the_fill_value_of_hdf5(
+    tmp_path: Path, fill_value: int, length: int
+) -> None:
+    import h5py
+    import kerchunk.combine
+    import kerchunk.hdf
+
+    parts, expected = [], np.resize(np.array([0, 3, 0], "i4"), length)
+    for name in ("first", "second"):
+        with h5py.File(path := tmp_path / f"{name}.h5", "w") as file:
+            file[name] = np.ones((length, 100))
+            if name == "second":
+                file.create_dataset("flag", data=expected, fillvalue=fill_value)
+        parts.append(kerchunk.hdf.SingleHdf5ToZarr(str(path)).translate())
+    actual = open_references(tmp_path, kerchunk.combine.merge_vars(parts)).flag.values
+    np.testing.assert_array_equal(actual, expected)
+
+
+@pytest.mark.parametrize("fill_value", [0, -1])
+def test_merged_references_have_the_markers_of_each_classic_file(
+    tmp_path: Path, fill_value: int
+) -> None:
+    import kerchunk.combine
+    import kerchunk.netCDF3
+
+    parts = []
+    for name in ("tas", "uas"):
+        flag = ("y", np.array([1, fill_value], "i2"), {"_FillValue": fill_value})
+        dataset = xr.Dataset({name: ("x", np.arange(100.0)), f"{name}_flag": flag})
+        dataset.to_netcdf(path := tmp_path / f"{name}.nc", format="NETCDF3_64BIT")
+        parts.append(kerchunk.netCDF3.NetCDF3ToZarr(str(path)).translate())
+    actual = open_references(tmp_path, kerchunk.combine.merge_vars(parts)).uas_flag.values
+    np.testing.assert_array_equal(actual, [1, np.nan])
+
+
+@pytest.mark.parametrize("evidence", ["filter", "numeric attribute", None])
+def test_inlined_bytes_are_refused_only_if_they_may_be_netcdf_3(
+    tmp_path: Path, evidence: str | None
+) -> None:
+    import kerchunk.hdf
+
+    attributes = {"flag_values": [1, 2]} if evidence == "numeric attribute" else {}
+    dataset = xr.Dataset({"tas": ("year", np.array([1, 2, -1], "i1"), attributes)})
+    encoding = {"tas": {"_FillValue": -1, "zlib": evidence == "filter"}}
+    dataset.to_netcdf(path := tmp_path / "tas.nc", encoding=encoding)
+    references = kerchunk.hdf.SingleHdf5ToZarr(str(path)).translate()
+    if evidence:
+        actual = open_references(tmp_path, references).tas.values
+        np.testing.assert_array_equal(actual, [1, 2, np.nan])
+    else:
+        assert_references_are_ambiguous(path, references, inlines_later=True)
+        with pytest.raises(hashfold.UnsupportedFormatError, match="inline_threshold=0"):
+            open_references(tmp_path, references)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="opening records every version")
+def test_opening_references_looks_up_no_unread_file(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    metadata = {"zarr_format": 2, "shape": [100], "chunks": [1], "dtype": "<f8", "order": "C"}
+    metadata |= dict.fromkeys(["compressor", "filters", "fill_value"])
+    references: dict[str, Any] = {".zgroup": {"zarr_format": 2}, "tas/.zarray": metadata}
+    references["tas/.zattrs"] = {"_ARRAY_DIMENSIONS": ["time"]}
+    for index in range(100):
+        (path := tmp_path / f"{index}.bin").write_bytes(bytes(8))
+        references[f"tas/{index}"] = [str(path), 0, 8]
+    find_matches = create_autospec(Matcher.find_matches, side_effect=Matcher.find_matches)
+    monkeypatch.setattr(Matcher, "find_matches", find_matches)
+    open_references(tmp_path, references)
+    assert find_matches.call_count < 100
 
 
 @pytest.mark.parametrize("file_format", ["NETCDF3_CLASSIC", "NETCDF4"])
@@ -725,3 +849,30 @@ def test_projection_without_a_cf_name_is_compared(
     add_tile(1, {"spatial_ref": pyproj.CRS(first).to_wkt("WKT1_GDAL")})
     with pytest.raises(hashfold.InvalidInputError, match=r"grid mapping .* other parameters"):
         add_tile(2, pyproj.CRS(second).to_cf())
+
+
+def combine_grid_mappings(directory: Path, *mappings: dict[str, Any]) -> xr.Dataset:
+    for index, attributes in enumerate(mappings):
+        variables = {"tas": ("x", [1.0], {"grid_mapping": "crs"}), "crs": ((), 0, attributes)}
+        xr.Dataset(variables, {"x": [index]}).to_netcdf(directory / f"{index}.nc")
+    return hashfold.open_dataset(directory / "*.nc")
+
+
+@pytest.mark.parametrize("unit", ["m", "ft"])
+def test_projections_with_different_axis_units_are_refused(tmp_path: Path, unit: str) -> None:
+    import pyproj
+
+    definition = "+proj=aea +lat_1=29.5 +lat_2=45.5 +datum=NAD83 +type=crs +units="
+    first, second = (pyproj.CRS(definition + item) for item in ("us-ft", unit))
+    combine_grid_mappings(tmp_path, first.to_cf(), {"spatial_ref": first.to_wkt("WKT1_GDAL")})
+    with pytest.raises(hashfold.InvalidInputError, match=r"grid mapping .* other parameters"):
+        combine_grid_mappings(tmp_path, first.to_cf(), {"spatial_ref": second.to_wkt()})
+
+
+def test_projection_may_be_an_authority_code(tmp_path: Path) -> None:
+    import pyproj
+
+    mappings = pyproj.CRS(4326).to_cf(), {"spatial_ref": "EPSG:4326"}
+    assert combine_grid_mappings(tmp_path, *mappings).tas.size == 2
+    with pytest.raises(hashfold.InvalidInputError, match=r"grid mapping .* other parameters"):
+        combine_grid_mappings(tmp_path, mappings[0], {"spatial_ref": "EPSG:32632"})

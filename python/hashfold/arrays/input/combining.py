@@ -8,6 +8,7 @@ import bisect
 import contextlib
 import functools
 import itertools
+import math
 import re
 from collections.abc import Hashable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
@@ -158,7 +159,7 @@ def parse_wkt(text: str) -> Any:
     with contextlib.suppress(ImportError, RuntimeError):
         import pyproj
 
-        return pyproj.CRS.from_wkt(text)
+        return pyproj.CRS.from_user_input(text)
     return None
 
 
@@ -167,10 +168,20 @@ def add_cf_parameters(attributes: Mapping[Any, Any]) -> Mapping[Any, Any]:
     return attributes if crs is None else {**crs.to_cf(), **attributes}
 
 
+def has_same_axis_unit(first_text: str | None, second_text: str | None) -> bool:
+    """Compares WKT texts, since the CF parameters omit the unit. An unknown one equals any."""
+    systems = (parse_wkt(text or "") for text in (first_text, second_text))
+    factors = [crs.axis_info[0].unit_conversion_factor for crs in systems if crs and crs.axis_info]
+    # The survey foot and the international foot differ by 2e-6.
+    return len(factors) < 2 or math.isclose(*factors, rel_tol=1e-7)
+
+
 def has_same_projection(stored: Mapping[Any, Any], new: Mapping[Any, Any]) -> bool:
     """Compares the attributes of grid mappings. Free text varies with the program that wrote it."""
     texts = find_wkt(stored), find_wkt(new)
     if is_grid_mapping(stored) and is_grid_mapping(new) and texts[0] != texts[1]:
+        if not has_same_axis_unit(*texts):
+            return False
         stored, new = add_cf_parameters(stored), add_cf_parameters(new)
         if "grid_mapping_name" not in stored or "grid_mapping_name" not in new:
             stored_crs, crs = (parse_wkt(text or "") for text in texts)

@@ -1,6 +1,7 @@
 """Presents kerchunk's references as a Zarr store, whose chunks are ranges of the original files."""
 
 import base64
+import functools
 import json
 import re
 from collections.abc import Iterable, Mapping, Sequence
@@ -8,13 +9,14 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
+import h5py
 import numpy as np
 import xarray as xr
 from fsspec.implementations import reference
 
 from hashfold import _native
 from hashfold.arrays.expressions.storage import Chunk, StoredFile
-from hashfold.arrays.input.conventions import RANGE_ATTRIBUTES, parse_numbers
+from hashfold.arrays.input.conventions import PACKING_ATTRIBUTES, RANGE_ATTRIBUTES, parse_numbers
 from hashfold.arrays.input.file_systems import NodeFileSystem, TreeFileSystem
 from hashfold.arrays.input.listing import LOCAL_FILE_SYSTEM, Matcher, convert_read_errors
 from hashfold.arrays.input.netcdf import CLASSIC_SIGNATURES, HDF5_SIGNATURE, open_hdf5, open_netcdf
@@ -22,7 +24,7 @@ from hashfold.arrays.input.versions import open_version, read_version
 from hashfold.errors import InvalidInputError
 
 ROOT_PATH = "references"
-LOOKUP_THREAD_COUNT = 16
+LOOKUP_THREAD_COUNT = 64
 CLASSIC_NUMBER_DTYPES = ("|i1", ">i2", ">i4", ">f4", ">f8")
 # As NumPy prints an integer or an array of them.
 INTEGERS_PATTERN = re.compile(r"-?\d+|\[[-\d ]+\]")
@@ -60,12 +62,19 @@ def read_classic_attributes(file: StoredFile) -> dict[Any, Any]:
         return {name: item.attrs for name, item in container.dataset.variables.items()}
 
 
-def lacks_hdf5_fill_attribute(file: StoredFile, path: str) -> bool:
-    """Whether `file` is an HDF5 file that has the dataset `path`, without `_FillValue`."""
+def read_implicit_markers(file: StoredFile, path: str) -> list[Any] | None:
+    """The HDF5 fill value of the dataset `path`, if kerchunk takes it for an absent `_FillValue`.
+
+    Returns `None` unless `file` is an HDF5 file that has the dataset.
+    """
     if read_version(file, 0, len(HDF5_SIGNATURE)) != HDF5_SIGNATURE:
-        return False
+        return None
     with open_version(file) as stream, open_hdf5(stream) as hdf5:
-        return path in hdf5 and "_FillValue" not in hdf5[path].attrs
+        if not isinstance(dataset := hdf5.get(path), h5py.Dataset):
+            return None
+        has_own_rule = any(key == "_FillValue" or "_Netcdf4" in key for key in dataset.attrs)
+        is_time = "since" in str(dataset.attrs.get("units"))
+        return [] if has_own_rule or is_time else [dataset.fillvalue]
 
 
 def find_first_url(entries: Iterable[Any]) -> str | None:
@@ -76,7 +85,10 @@ def find_first_url(entries: Iterable[Any]) -> str | None:
 def find_targets(
     entries: Iterable[Any], storage_options: Mapping[str, Any]
 ) -> dict[str, StoredFile | Exception]:
-    """The present version of each file that `entries` name. An error fails only that file's use."""
+    """The present version of each file that `entries` name. An error fails only that file's use.
+
+    A later lookup could not detect a change, since a replacement may have an older timestamp.
+    """
     urls = [*dict.fromkeys(entry[0] for entry in entries if isinstance(entry, list | tuple))]
     matcher = Matcher(urls, storage_options)
 
@@ -146,16 +158,33 @@ class ReferenceFileSystem(NodeFileSystem):
         keys = self._directories.get(path, ())
         return find_first_url(self._references.get(f"{path}/{key}") for key in keys)
 
+    @functools.cached_property
+    def _array_urls(self) -> list[str]:
+        """The first file of each array. Merged references have arrays of several files."""
+        urls = (self._first_url, *map(self._find_array_url, self._directories))
+        return [*dict.fromkeys(filter(None, urls))]
+
+    def _list_source_urls(self, path: str) -> list[str]:
+        """Inlined values name no file, but another array's file usually has the same variable."""
+        return [url] if (url := self._find_array_url(path)) else self._array_urls
+
     def _find_original_attributes(self, path: str) -> Mapping[Any, Any] | None:
         """Of the array at `path`. Empty unless its file is NetCDF-3, and `None` if it has none."""
-        array_url = self._find_array_url(path)
-        # Inlined values name no file, but another array's file usually has the same variable.
-        if (url := array_url or self._first_url) is None:
-            return None
-        if url not in self._classic_attributes:
-            self._classic_attributes[url] = read_classic_attributes(self._find_target(url))
-        attributes, name = self._classic_attributes[url], path.rpartition("/")[2]
-        return attributes.get(name, {} if array_url or not attributes else None)
+        name, urls = path.rpartition("/")[2], self._list_source_urls(path)
+        urls = urls if self._may_be_classic(path) else urls[:1]
+        for url in urls:
+            if url not in self._classic_attributes:
+                self._classic_attributes[url] = read_classic_attributes(self._find_target(url))
+            if name in (attributes := self._classic_attributes[url]):
+                return attributes[name]  # type: ignore[no-any-return]
+        has_other_format = not all(self._classic_attributes[url] for url in urls)
+        return {} if has_other_format or self._find_array_url(path) else None
+
+    def _has_hdf5_metadata(self, path: str, variable: xr.Variable) -> bool:
+        """kerchunk gives an array of NetCDF-3 no filters, and writes other attributes as text."""
+        keys = variable.attrs.keys() - {"_FillValue", *PACKING_ATTRIBUTES, *RANGE_ATTRIBUTES}
+        filters = json.loads(self._decode_contents(f"{path}/.zarray")).get("filters")
+        return bool(filters) or not all(isinstance(variable.attrs[key], str) for key in keys)
 
     def restore_ranges(self, path: str, variable: xr.Variable) -> None:
         """kerchunk writes NetCDF-3's attributes as text, but a range's type decides its unit."""
@@ -176,16 +205,26 @@ class ReferenceFileSystem(NodeFileSystem):
             variable.attrs |= {key: original[key] for key in ("_FillValue",) if key in original}
         if original is not None or not self._may_be_classic(path):
             return True
+        if self._has_hdf5_metadata(path, variable):
+            return True
         values, marker = variable.to_numpy(), variable.attrs["_FillValue"]
         return bool(((values == marker) | (values != values)).all())
 
     def _remove_hdf5_default(self, path: str, variable: xr.Variable) -> bool:
-        """kerchunk makes HDF5's default fill value 0 a marker, unless netCDF wrote the variable."""
-        if variable.dtype.kind not in "iuf" or variable.attrs.get("_FillValue") != 0:
+        """kerchunk makes HDF5's fill value a marker, unless netCDF wrote the variable."""
+        marker = variable.attrs.get("_FillValue")
+        # This spares NetCDF-4 files, whose dimensions have names, the requests for their headers.
+        is_plain = any(str(dim).startswith("phony_dim_") for dim in variable.dims)
+        if variable.dtype.kind not in "iuf" or marker is None or not (marker == 0 or is_plain):
             return True
-        if (url := self._find_array_url(path) or self._first_url) is None:
+        files = map(self._find_target, self._list_source_urls(path))
+        results = (read_implicit_markers(file, path.removeprefix(ROOT_PATH)) for file in files)
+        if (markers := next((item for item in results if item is not None), None)) is None:
+            # An array that names a file keeps its marker, although it was renamed.
+            if marker != 0 or self._find_array_url(path) or self._find_original_attributes(path):
+                return True
             return bool(variable.to_numpy().all())
-        if lacks_hdf5_fill_attribute(self._find_target(url), path.removeprefix(ROOT_PATH)):
+        if marker in markers:
             del variable.attrs["_FillValue"]
         return True
 
