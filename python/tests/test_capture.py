@@ -760,3 +760,67 @@ def test_class_keeps_its_defaults_abstract_methods_and_docstring() -> None:
         return flags, Base.__doc__, model.get_value(), point_class(0).height
 
     assert run_script(describe_classes) == describe_classes() == ((True, False), "A model.", -2, 7)
+
+
+def test_class_with_many_methods_that_name_its_instance(tmp_path: Path) -> None:
+    methods = [f"def get_{index}(self): return WEIGHTS[ONE] + {index}" for index in range(200)]
+    methods += ["def __hash__(self): return self.get_key()", "def get_key(self): return 1"]
+    methods += ["def __eq__(self, other): return True"]
+    lines = ["class Unit:", *(f"    {method}" for method in methods)]
+    lines += [
+        "ONE = Unit()",
+        "WEIGHTS = {ONE: 1}",
+        "call = lambda: Unit().get_3() + WEIGHTS[Unit()]",
+    ]
+    (tmp_path / "units.py").write_text("\n".join(lines))
+    scope = {"__name__": __name__}
+    exec(compile((tmp_path / "units.py").read_text(), tmp_path / "units.py", "exec"), scope)
+    assert run_script(scope["call"]) == 5
+
+
+def test_named_tuple_may_have_surplus_defaults() -> None:
+    create_class: Any = collections.namedtuple
+    point_class = create_class("Point", "x y")
+    point_class.__new__.__defaults__ = (1, 2, 3, 4)
+    assert run_script(lambda: tuple(point_class())) == point_class() == (3, 4)
+
+
+def test_uncaptured_entry_of_an_encoding_has_its_class() -> None:
+    array = xr.DataArray(0.0)
+    array.encoding = {"scale_factor": 0.5, "source": "/data/tas.nc"}
+
+    def list_keys() -> Any:
+        items = array.encoding.items()
+        return [[key for key, item in items if isinstance(item, kind)] for kind in (float, str)]
+
+    assert run_script(list_keys) == list_keys() == [["scale_factor"], ["source"]]
+
+
+def test_encoding_is_captured_for_getattr() -> None:
+    array = xr.DataArray(0.0)
+    array.encoding = {"scale_factor": 0.5}
+    assert run_script(lambda: getattr(array, "encoding", {})) == array.encoding
+
+
+def test_builtin_classes_without_names_are_registered() -> None:
+    class Missing(abc.ABC): ...  # noqa: B024
+
+    def test_types() -> Any:
+        values = None, (item for item in [1]), {1: 1}.keys(), 1
+        return [isinstance(value, Missing) for value in values]
+
+    for kind in (type(None), type(item for item in [1]), type({1: 1}.keys())):
+        Missing.register(kind)
+    assert run_script(test_types) == test_types() == [True, True, True, False]
+
+
+def test_counter_is_copied_without_its_own_methods() -> None:
+    class ScaledCounter(collections.Counter[str]):
+        def __iter__(self) -> Any:
+            return iter(sorted(super().keys()))
+
+        def __getitem__(self, key: str) -> int:
+            return 10 * super().__getitem__(key)
+
+    counter = ScaledCounter({"b": 1, "a": 2})
+    assert run_script(lambda: (counter["b"], [*counter.items()])) == (10, [("b", 1), ("a", 2)])

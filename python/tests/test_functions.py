@@ -1003,3 +1003,138 @@ def test_classes_and_encodings_are_restored_in_the_runtime(series: xr.DataArray)
         return int(str(Quality(3))) + sum(scales) + factor + issubclass(Scaled, numbers.Number)
 
     assert apply_to_series(describe_values, series) == describe_values(0) == 5.5
+
+
+LAYOUT_MODULE = """
+from __future__ import annotations
+import collections, csv, functools, itertools, sys
+import numpy as np, pandas as pd, scipy.sparse
+
+csv.field_size_limit(csv.field_size_limit(sys.maxsize))
+
+class Table:
+    def view(self, layout):
+        return len(layout)
+
+@functools.lru_cache(maxsize=sys.maxsize)
+def get_length(dtype: np.int32):
+    return len(dtype)
+
+def get_indices(matrix):
+    return matrix.indices
+
+def count_levels(count, dtype=None):
+    return count and 1 + count_levels(count - 1, dtype=dtype)
+
+def pass_own_strings(_):
+    labels = pd.DataFrame([0]).assign(dtype="p").dtype[0], dict(dtype="p")["dtype"]
+    return Table().view("long") + get_length(dtype="p") + len("".join(labels))
+
+def pass_type_names(_):
+    options = {"dtype": "long"}
+    create_array = functools.partial(np.full, dtype="l")
+    return np.full(1, 3e9, **options)[0] + create_array(1, 4e9)[0]
+
+def pass_options(_):
+    limit, options = 1, {"engine": "python"}
+    return len(pd.DataFrame({"a": [1, 2]}).query("a > @limit", **options)) + count_levels(800)
+
+def assign_index(_):
+    matrix = scipy.sparse.csr_matrix(np.eye(3))
+    get_indices(matrix)[0] = 2
+    return matrix.toarray()[0, 2]
+
+def read_annotation(_):
+    return len(get_length.__wrapped__.__annotations__["dtype"])
+
+def pass_maximum_size(_, limit=sys.maxsize):
+    return sum(collections.deque(itertools.islice(range(3), limit), maxlen=limit)) + (limit > 3e9)
+
+def write_indexes(_):
+    indexes = np.empty(2, np.intp)
+    return np.argmax(np.eye(2), axis=0, out=indexes).sum() + indexes[1]
+"""
+
+
+@needs_runtime
+def test_own_package_keeps_its_arguments_and_references(
+    series: xr.DataArray, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    (tmp_path / "layoutlib.py").write_text(LAYOUT_MODULE)
+    monkeypatch.setattr(sys, "path", [*sys.path])
+    hashfold.use_packages(tmp_path / "layoutlib.py")
+    members = vars(importlib.import_module("layoutlib"))
+    names = ["pass_own_strings", "pass_type_names", "pass_options", "pass_maximum_size"]
+    names += ["assign_index", "read_annotation", "write_indexes"]
+    actual = {name: apply_to_series(members[name], series) for name in names}
+    assert actual == {name: members[name](0) for name in names}
+
+
+@needs_runtime
+def test_captured_function_passes_its_own_strings(series: xr.DataArray) -> None:
+    class Table:
+        def view(self, layout: str, dtype: str) -> int:
+            return len(layout + dtype)
+
+    assert apply_to_series(lambda _: Table().view("long", dtype="p"), series) == 5
+
+
+@needs_runtime
+def test_numba_function_masks_an_overflow(series: xr.DataArray) -> None:
+    @numba.njit
+    def draw_number(multiplier: Any, bit_count: Any) -> Any:
+        state = 12345
+        for index in range(5):
+            state = ((state ^ index) * multiplier + 1) & 0xFFFFFFFF
+        return state + ((1 << bit_count) - 1) % 1000
+
+    function: Any = draw_number
+    expected = function(6364136223846793005, 63)
+    assert apply_to_series(lambda _: function(6364136223846793005, 63), series) == expected
+    with pytest.raises(hashfold.StepFailedError, match="overflow of a 64-bit integer"):
+        apply_to_series(lambda _: function(1, 64), series)
+
+
+@needs_runtime
+def test_python_integer_widens_an_array_in_a_numba_function(series: xr.DataArray) -> None:
+    @numba.njit
+    def combine_values(values: Any, codes: Any) -> Any:
+        codes |= codes << 1
+        codes += codes * 100
+        powers = (values**2).sum() + np.power(values[0], 2)
+        return powers + (200 * values).sum() + (codes - 255).sum()
+
+    def call_function(_: Any) -> Any:
+        values = np.array([300, 2], np.int16)
+        return combine_values(values, np.array([3, 200], np.int16)) + int((values**2)[0])
+
+    assert apply_to_series(call_function, series) == call_function(0)
+    values, codes = np.zeros(1, np.int16), np.ones(1, np.uint8)
+    function: Any = combine_values
+    assert apply_to_series(lambda _: function(values, codes), series) == 303 % 256 - 255
+
+
+@needs_runtime
+def test_negative_exponent_of_an_integer_fails_a_numba_function(series: xr.DataArray) -> None:
+    @numba.njit
+    def compute_power(base: Any, exponent: Any) -> Any:
+        base **= exponent
+        return base + 2**exponent
+
+    function: Any = compute_power
+    assert apply_to_series(lambda _: function(3, 2) + function(2, -1.0), series) == 14
+    for base in (2, 2.0):
+        with pytest.raises(hashfold.StepFailedError, match="negative exponent -2"):
+            apply_to_series(lambda _, base=base: function(base, -2), series)
+
+
+@needs_runtime
+def test_only_the_numba_copy_of_a_function_checks_integers(series: xr.DataArray) -> None:
+    def compute_square(value: Any) -> Any:
+        return value * value
+
+    a_wrapper = wrapper = numba.njit(compute_square)
+    # Variables are captured in alphabetical order.
+    assert apply_to_series(lambda _: a_wrapper(2) + compute_square(2**40) % 10, series) == 10
+    with pytest.raises(hashfold.StepFailedError, match="overflow of a 64-bit integer"):
+        apply_to_series(lambda _: compute_square(2) + wrapper(2**40), series)

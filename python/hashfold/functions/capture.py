@@ -76,6 +76,8 @@ def create_module(members, absent_names):
 DYNAMIC_BUILTINS = ("__import__", "eval", "exec", "globals")
 # Their compiled functions do not say which module exports them.
 EXPORTING_MODULES = ("numpy", "numpy.random", "scipy.special", "scipy.stats")
+# These export the built-in classes that `builtins` lacks, such as `NoneType` and `dict_keys`.
+BUILTIN_TYPE_MODULES = ("types", "_collections_abc")
 
 
 def is_library(module_name: str) -> bool:
@@ -111,7 +113,7 @@ def group_shared_arrays(arrays: dict[str, Any]) -> list[list[str]]:
     )
 
 
-def find_library_name(value: Any) -> str | None:
+def find_library_name(value: Any, other_modules: Sequence[str] = EXPORTING_MODULES) -> str | None:
     """An expression for a library's function or class, by its shortest and so most stable path."""
     parts = str(getattr(value, "__module__", "")).split(".")
     module_names = [".".join(parts[:count]) for count in range(1, len(parts) + 1)]
@@ -119,7 +121,7 @@ def find_library_name(value: Any) -> str | None:
     # In the runtime, `numpy.int32` is the index type.
     if value is np.int32 or value is np.uint32:
         own_name = "intc" if value is np.int32 else "uintc"
-    for module_name in filter(is_library, [*module_names, *EXPORTING_MODULES]):
+    for module_name in filter(is_library, [*module_names, *other_modules]):
         members = vars(sys.modules[module_name]) if module_name in sys.modules else {}
         if names := [name for name, member in members.items() if member is value]:
             return f"import_module({module_name!r}).{own_name if own_name in names else min(names)}"
@@ -204,12 +206,10 @@ class ScriptWriter:
         self._variables: dict[object, tuple[str, Any]] = {}
         # The names through which the current value was reached.
         self.path: list[str] = []
-        # The attributes and outer variables that the sources of the user's functions name.
+        # The attributes, outer variables and strings that the sources of the user's functions name.
         self.used_names: set[str] = set()
         # Of each class that is being written, the names and values of the members that it lacks.
         self.pending_members: dict[type, list[tuple[str, Any]]] = {}
-        # The `id` of each function that a decorator of Numba wraps.
-        self._numba_function_ids: set[int] = set()
         # The members that are being written, with their classes and names.
         self.active_members: list[tuple[type, str, Any]] = []
 
@@ -255,7 +255,9 @@ class ScriptWriter:
         if (variable := self.find_variable(cls)) is not None:
             return variable
         if self.is_library_class(cls):
-            return None if ABSENT_MODULES.match(cls.__module__) else find_library_name(cls)
+            if ABSENT_MODULES.match(cls.__module__):
+                return None
+            return find_library_name(cls) or find_library_name(cls, BUILTIN_TYPE_MODULES)
         package = packages.find_package(cls.__module__, self._mounts_installed)
         return self._find_package_name(cls) if package in self.package_names else None
 
@@ -399,7 +401,11 @@ class ScriptWriter:
             self.statements.append(f"{target}.update({encoded_members})")
         return self._variables[key][0]
 
-    def _encode_function(self, function: FunctionType) -> str:
+    def _encode_function(self, function: FunctionType, is_numba: bool = False) -> str:
+        """A function that Numba wraps gets a separate copy, which checks its integers."""
+        key = (id(function), "numba") if is_numba else id(function)
+        if key in self._variables:
+            return self._variables[key][0]
         source = read_source(function)
         module_name = function.__globals__.get("__name__", "")
         is_in_package = self._import_package(module_name)
@@ -430,15 +436,13 @@ class ScriptWriter:
         # The sandbox rebinds `compile` to widen indexes, which this package's adapters do not need.
         is_adapter = function.__globals__.get("__package__") == __package__
         if not is_adapter:
-            self.used_names.update(source.attribute_names, source.outer_names)
+            self.used_names.update(source.attribute_names, source.outer_names, source.strings)
         compiler = "builtins.compile" if is_adapter else "compile"
-        text = source.text
-        if id(function) in self._numba_function_ids:
-            text = integer_checks.add_integer_checks(text)
-        if text != source.text:
-            members[integer_checks.CHECK_NAME] = integer_checks.check_integer
+        text = integer_checks.add_integer_checks(source.text) if is_numba else source.text
+        if is_numba:
+            members |= {x: y for x, y in integer_checks.CHECK_FUNCTIONS.items() if x in text}
         definition = f"define_function({text!r}, {file_name!r}, {compiler})"
-        variable = self.declare_variable(id(function), function, definition)
+        variable = self.declare_variable(key, function, definition)
         if is_in_package:
             self.statements.append(
                 f"{variable}.__globals__.update(vars(import_module({module_name!r})))"
@@ -453,6 +457,10 @@ class ScriptWriter:
             if defaults := getattr(function, field):
                 self.statements.append(f"{variable}.{field} = {self.encode_value(defaults)}")
         return variable
+
+    def _encode_numba_body(self, function: FunctionType) -> str:
+        name = find_library_name(function) or self._find_package_name(function)
+        return name or self._encode_function(function, is_numba=True)
 
     def encode_call(self, name: str, *arguments: Any) -> str:
         return f"{name}({', '.join(map(self.encode_value, arguments))})"
@@ -590,9 +598,10 @@ class ScriptWriter:
         if kind is MethodType and getattr(value.__self__, value.__name__, None) == value:
             return f"{self.encode_value(value.__self__)}.{value.__name__}"
         if call := objects.describe_library_object(value):
-            if kind.__module__.startswith("numba."):
-                self._numba_function_ids.add(id(call[-1]))
-            expression = self.encode_call(self.encode_value(call[0]), *call[1:])
+            expressions = list(map(self.encode_value, call[:-1]))
+            is_numba = kind.__module__.startswith("numba.")
+            expressions += [(self._encode_numba_body if is_numba else self.encode_value)(call[-1])]
+            expression = f"{expressions[0]}({', '.join(expressions[1:])})"
             return self.find_variable(value) or self.declare_variable(id(value), value, expression)
         module_name = (value if isinstance(value, type) else kind).__module__
         if is_library(module_name):

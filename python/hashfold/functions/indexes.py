@@ -9,7 +9,7 @@ import ast
 import builtins
 import functools
 import sys
-from types import CodeType
+from types import BuiltinMethodType, CodeType
 from typing import Any
 
 import numpy as np
@@ -39,7 +39,17 @@ NUMPY_UFUNCS = {item for item in vars(np).values() if isinstance(item, np.ufunc)
 # No library adds so large an offset to an index, since no array of indexes has that length.
 MIN_WIDE_ADDEND = 2**30
 WIDENING_NAME, RESOLVER_NAME, GETATTR_NAME = "__widen_indexes__", "__resolve__", "__get_member__"
-DTYPE_RESOLVER_NAME = "__resolve_dtype__"
+ADAPTER_NAME = "__adapt_function__"
+DTYPE_LIBRARIES = ("numpy", "pandas", "scipy", "sklearn", "statsmodels", "xarray")
+# The keywords of these methods are the user's own labels, or parameters of the user's function.
+LABEL_METHODS = ("apply", "assign", "assign_attrs", "assign_coords", "map", "pipe", "sel")
+# By name, the modules of functions that take `sys.maxsize` for "no limit", and nothing larger.
+LIMIT_MODULES = {
+    "deque": "collections",
+    "field_size_limit": "_csv",
+    "islice": "itertools",
+    "lru_cache": "functools",
+}
 # By function or method, the index of its positional parameter `dtype`.
 DTYPE_INDEXES = dict.fromkeys(["astype", "dtype", "iinfo", "to_numpy", "view"], 0)
 DTYPE_INDEXES |= dict.fromkeys(["array", "asarray", "asanyarray", "frombuffer", "fromiter"], 1)
@@ -56,6 +66,49 @@ def resolve_dtype(dtype: Any) -> Any:
     return WIDE_NAMES.get(dtype, dtype) if isinstance(dtype, str) else dtype
 
 
+def is_library_function(function: Any) -> bool:
+    """Whether `function` takes a string such as "long" for the name of a NumPy type."""
+    while isinstance(function, functools.partial):
+        function = function.func
+    owners = [function]
+    if isinstance(function, BuiltinMethodType):
+        owners += type(function.__self__).__mro__
+    modules = (getattr(item, "__module__", None) or type(item).__module__ for item in owners)
+    return any(str(name).partition(".")[0] in DTYPE_LIBRARIES for name in modules)
+
+
+def narrow_limit(value: Any) -> Any:
+    return min(value, sys.maxsize) if type(value) is int else value
+
+
+def call_with_limits(function: Any, /, *arguments: Any, **options: Any) -> Any:
+    options = {name: narrow_limit(item) for name, item in options.items()}
+    return function(*map(narrow_limit, arguments), **options)
+
+
+def call_with_dtypes(name: str, function: Any, /, *arguments: Any, **options: Any) -> Any:
+    values = list(arguments)
+    if "dtype" in options and (function is not functools.partial or is_library_function(values[0])):
+        options["dtype"] = resolve_dtype(options["dtype"])
+    if (index := DTYPE_INDEXES.get(name.removesuffix("_like"), len(values))) < len(values):
+        values[index] = resolve_dtype(values[index])
+    if name == "full_like" and values:
+        values[0] = widen_indexes(values[0])
+    return function(*values, **options)
+
+
+def adapt_function(name: str, function: Any) -> Any:
+    """Converts the arguments that depend on the platform, unless `function` is the user's.
+
+    `name` is the one that the call has for `function`.
+    """
+    if name in LIMIT_MODULES and getattr(function, "__module__", None) == LIMIT_MODULES[name]:
+        return functools.partial(call_with_limits, function)
+    if function is functools.partial or is_library_function(function):
+        return functools.partial(call_with_dtypes, name, function)
+    return function
+
+
 def get_member(owner: Any, name: str, /, *default: Any) -> Any:
     return resolve_member(name, getattr(owner, name, *default))
 
@@ -67,6 +120,15 @@ def widen_indexes(value: Any) -> Any:
         is_index = dtype.type is np.intp and isinstance(dtype, np.dtype)
         return value.astype(np.int64) if is_index else value
     return widen_tuple(value) if isinstance(value, tuple) else value
+
+
+def widen_result(value: Any) -> Any:
+    """An array with another reference keeps its type, since a write to a copy would be lost."""
+    if type(value) is np.ndarray and value.dtype.type is np.intp:
+        unshared = object()
+        if sys.getrefcount(value) > sys.getrefcount(unshared):
+            return value
+    return widen_indexes(value)
 
 
 def widen_tuple(value: tuple[Any, ...]) -> Any:
@@ -84,25 +146,37 @@ def create_call(function_name: str, *arguments: ast.expr) -> ast.Call:
     return ast.copy_location(call, arguments[-1])
 
 
-def convert_argument(node: ast.Call, index: int, function_name: str) -> None:
-    arguments = node.args[: index + 1]
-    if len(arguments) > index and not any(isinstance(item, ast.Starred) for item in arguments):
-        node.args[index] = create_call(function_name, node.args[index])
+def may_need_conversion(node: ast.Call, name: str) -> bool:
+    """Whether `adapt_function` could change an argument of this call of the function `name`."""
+    keywords = [item.arg for item in node.keywords]
+    if name in LIMIT_MODULES or name == "full_like":
+        return True
+    if (index := DTYPE_INDEXES.get(name.removesuffix("_like"))) is not None:
+        # `None` stands for `**options`.
+        return len(node.args) > index or "dtype" in keywords or None in keywords
+    return "dtype" in keywords and name not in LABEL_METHODS
 
 
 class IndexWidener(ast.NodeTransformer):
     """Passes the result of each call, and each of `PLATFORM_MEMBERS`, to its converter."""
 
+    def __init__(self) -> None:
+        # The annotations that `from __future__ import annotations` turns into strings.
+        self._string_annotations: set[ast.AST | None] = set()
+
+    def visit_tree(self, tree: ast.AST) -> Any:
+        imports = (item for item in ast.iter_child_nodes(tree) if isinstance(item, ast.ImportFrom))
+        aliases = (alias for item in imports if item.module == "__future__" for alias in item.names)
+        if any(alias.name == "annotations" for alias in aliases):
+            fields = ("annotation", "returns")
+            self._string_annotations = {getattr(x, y, None) for x in ast.walk(tree) for y in fields}
+        return self.visit(tree)
+
     def _convert_call(self, node: ast.Call) -> ast.expr:
-        method_name = getattr(node.func, "attr", "")
-        for keyword in node.keywords:
-            if keyword.arg == "dtype":
-                keyword.value = create_call(DTYPE_RESOLVER_NAME, keyword.value)
-        if (index := DTYPE_INDEXES.get(method_name.removesuffix("_like"))) is not None:
-            convert_argument(node, index, DTYPE_RESOLVER_NAME)
-        if method_name == "full_like":
-            convert_argument(node, 0, WIDENING_NAME)
         if not (isinstance(node.func, ast.Name) and node.func.id in vars(builtins)):
+            name = getattr(node.func, "attr", getattr(node.func, "id", ""))
+            if may_need_conversion(node, name):
+                node.func = create_call(ADAPTER_NAME, ast.Constant(name), node.func)
             return create_call(WIDENING_NAME, node)
         if node.func.id == "getattr":
             node.func.id = GETATTR_NAME
@@ -127,6 +201,8 @@ class IndexWidener(ast.NodeTransformer):
         return node
 
     def visit(self, node: ast.AST) -> Any:
+        if node in self._string_annotations:
+            return node
         if isinstance(node, ast.pattern):
             return self._convert_pattern(node)
         self.generic_visit(node)
@@ -142,7 +218,7 @@ class IndexWidener(ast.NodeTransformer):
 
 
 def compile_function(source: str, file_name: str, mode: str) -> CodeType:
-    tree: Any = IndexWidener().visit(ast.parse(source, file_name))
+    tree: Any = IndexWidener().visit_tree(ast.parse(source, file_name))
     code: CodeType = compile(ast.fix_missing_locations(tree), file_name, mode)
     return code
 
@@ -270,6 +346,18 @@ def wrap_take(original: Any) -> Any:
     return take_elements
 
 
+def wrap_index_search(original: Any) -> Any:
+    """NumPy requires that `out` has the index type, which is `int64` in the user's code."""
+
+    def find_index(array: Any, /, axis: Any = None, out: Any = None, **options: Any) -> Any:
+        if not (isinstance(out, np.ndarray) and out.dtype == np.int64):
+            return original(array, axis, out, **options)
+        out[...] = original(array, axis, np.empty(out.shape, np.intp), **options)
+        return out
+
+    return find_index
+
+
 def wrap_pair_count(original: Any) -> Any:
     """SciPy counts in `intp`, but sums weights in `float64`, which is exact for any two trees."""
 
@@ -287,9 +375,9 @@ def wrap_pair_count(original: Any) -> Any:
 def install_promotions() -> None:
     vars(builtins).update(
         {
-            WIDENING_NAME: widen_indexes,
+            WIDENING_NAME: widen_result,
             RESOLVER_NAME: resolve_member,
-            DTYPE_RESOLVER_NAME: resolve_dtype,
+            ADAPTER_NAME: adapt_function,
             GETATTR_NAME: get_member,
         }
     )
@@ -308,4 +396,6 @@ def install_promotions() -> None:
     wrap_attribute(np.random.Generator, "integers", wrap_integer_sampler)
     wrap_attribute(sys.modules["pandas._libs.lib"], "maybe_convert_objects", wrap_inference)
     wrap_attribute(np.ndarray, "take", wrap_take)
+    for name in ("argmax", "argmin"):
+        wrap_attribute(np.ndarray, name, wrap_index_search)
     wrap_attribute(sys.modules["scipy.spatial"].cKDTree, "count_neighbors", wrap_pair_count)

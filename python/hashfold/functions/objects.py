@@ -55,6 +55,8 @@ REDUCTION_NAMES = (
     "__reduce_ex__",
 )
 LRU_CACHE_TYPE = type(functools.cache(len))
+# Each method that names an instance of its class is written within the previous one.
+MAX_MEMBER_DEPTH = 16
 
 
 def is_generated(member: Any) -> bool:
@@ -186,6 +188,7 @@ def declare_class(writer: "ScriptWriter", cls: Any) -> tuple[str, list[str]]:
     if cls.__bases__ == (tuple,) and hasattr(cls, "_fields"):
         # A program may have assigned them after `_field_defaults`.
         defaults = (is_generated(cls.__new__) and cls.__new__.__defaults__) or ()
+        defaults = defaults[max(len(defaults) - len(cls._fields), 0) :]
         factory = functools.partial(collections.namedtuple, defaults=defaults)
         expression = writer.encode_call(writer.encode_value(factory), cls.__name__, cls._fields)
         return writer.declare_variable(id(cls), cls, expression), list(cls._fields)
@@ -250,9 +253,11 @@ def assign_member(writer: "ScriptWriter", cls: type, name: str, member: Any) -> 
         writer.statements.append(f"{variable}.{name} = {expression}")
 
 
-def assign_members(writer: "ScriptWriter", cls: type, is_selected: Callable[[Any], bool]) -> None:
+def assign_members(
+    writer: "ScriptWriter", cls: type, is_selected: Callable[[str, Any], bool]
+) -> None:
     """Assigns the selected members that `cls` still lacks."""
-    while selected := [item for item in writer.pending_members[cls] if is_selected(item[1])]:
+    while selected := [item for item in writer.pending_members[cls] if is_selected(*item)]:
         name, member = selected[0]
         writer.pending_members[cls] = [x for x in writer.pending_members[cls] if x[0] != name]
         writer.active_members.append((cls, name, member))
@@ -262,13 +267,20 @@ def assign_members(writer: "ScriptWriter", cls: type, is_selected: Callable[[Any
 
 def complete_methods(writer: "ScriptWriter", cls: type) -> None:
     """A method may name an instance or a subclass of `cls`, whose creation needs the others."""
+
+    def is_needed(name: str, member: Any) -> bool:
+        # The creation calls only special methods, and the methods that those name.
+        is_callable = name.startswith("__") or name in writer.used_names
+        is_shallow = len(writer.active_members) < MAX_MEMBER_DEPTH
+        return hasattr(type(member), "__get__") and (is_shallow or is_callable)
+
     for owner, name, member in writer.active_members:
         # A function has its variable before the values that it names.
         if owner in cls.__mro__ and (variable := writer.find_variable(member)):
             statement = f"{writer.find_variable(owner)}.{name} = {variable}"
             writer.statements += [] if statement in writer.statements else [statement]
     for base in (base for base in cls.__mro__ if base in writer.pending_members):
-        assign_members(writer, base, lambda member: hasattr(type(member), "__get__"))
+        assign_members(writer, base, is_needed)
 
 
 def encode_class(writer: "ScriptWriter", cls: type) -> str:
@@ -281,7 +293,7 @@ def encode_class(writer: "ScriptWriter", cls: type) -> str:
         return variable
     variable, known_names = declare_class(writer, cls)
     writer.pending_members[cls] = [item for item in vars(cls).items() if item[0] not in known_names]
-    assign_members(writer, cls, lambda _: True)
+    assign_members(writer, cls, lambda *_: True)
     del writer.pending_members[cls]
     for name in ("__match_args__", "__slots__"):
         if type(vars(cls).get(name)) in (list, str, tuple):
@@ -371,6 +383,8 @@ def encode_instance(writer: "ScriptWriter", value: Any) -> str:
         entries = entries and call_base_method(writer, value, "items")
         if isinstance(value, set | frozenset):
             arguments = ([*call_base_method(writer, value, "__iter__")],)
+    if find_owner(kind, "__reduce__") is collections.Counter and not is_customized:
+        arguments, entries = ({},), call_base_method(writer, value, "items")
     if find_owner(kind, "__reduce__") is np.ndarray and not is_customized:
         expression = writer.encode_call("numpy.ndarray.view", np.asarray(value), kind)
         state = None

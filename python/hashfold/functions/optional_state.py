@@ -24,15 +24,14 @@ ANNOTATION_READERS = frozenset(
 SOURCE_KEY = "source"
 
 
-def create_uncaptured_entry(message: str) -> Any:
-    """Runs in the sandbox. xarray copies an encoding with its array, which is no use of it."""
+def create_uncaptured_entry(message: str, value_class: type) -> Any:
+    """Runs in the sandbox. Neither `isinstance` nor xarray's copy of an encoding is a use of it."""
     entry = objects.create_uncaptured_type(message)
     kind: Any = type(entry)
     raise_error = kind.__getattribute__
     kind.__deepcopy__ = lambda *_: entry
-    kind.__getattribute__ = lambda _, name: (
-        kind.__deepcopy__ if name == "__deepcopy__" else raise_error()
-    )
+    members = {"__class__": value_class, "__deepcopy__": kind.__deepcopy__}
+    kind.__getattribute__ = lambda _, name: members[name] if name in members else raise_error()
     return entry
 
 
@@ -41,7 +40,9 @@ def write_encoding(writer: "ScriptWriter", target: str, encoding: Mapping[Any, A
         expression = None if key == SOURCE_KEY else writer.try_encode_value(value, may_mount=False)
         if expression is None:
             message = f"the encoding's entry {key!r} cannot be captured; pass it as an argument"
-            expression = writer.encode_call(writer.encode_value(create_uncaptured_entry), message)
+            class_name = next(filter(None, map(writer.find_class_name, type(value).__mro__)))
+            function = writer.encode_value(create_uncaptured_entry)
+            expression = f"{function}({writer.encode_value(message)}, {class_name})"
         writer.statements.append(f"{target}.encoding[{writer.encode_value(key)}] = {expression}")
 
 

@@ -29,6 +29,8 @@ class Source(NamedTuple):
     imported_modules: list[str]
     # The variables whose attributes it assigns, or lists as with `vars`.
     reflected_names: set[str]
+    # Its constants, of which `getattr` may take one for the name of an attribute.
+    strings: set[str]
 
 
 _sources: dict[tuple[CodeType, str, str], Source] = {}
@@ -151,6 +153,7 @@ def parse_source(function: FunctionType) -> Source:
     attribute_names: set[str] = set()
     modules: set[str] = set()
     reflected_names: set[str] = set()
+    strings: set[str] = set()
     resolve_class_scope(definition, function.__code__)
     for node in ast.walk(definition):
         match node:
@@ -167,6 +170,8 @@ def parse_source(function: FunctionType) -> Source:
                 node.returns = None
             case ast.Attribute():
                 attribute_names.add(node.attr)
+            case ast.Constant(str(string)):
+                strings.add(string)
             case ast.Import():
                 modules.update(alias.name for alias in node.names)
             case ast.ImportFrom():
@@ -177,5 +182,10 @@ def parse_source(function: FunctionType) -> Source:
     except SyntaxError as error:
         raise CaptureError(f"it assigns to a variable of its closure: {error.msg}") from error
     return Source(
-        text, sorted(outer_names), sorted(attribute_names), sorted(modules), reflected_names
+        text,
+        sorted(outer_names),
+        sorted(attribute_names),
+        sorted(modules),
+        reflected_names,
+        strings,
     )

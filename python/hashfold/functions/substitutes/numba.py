@@ -23,6 +23,10 @@ UNCONVERTED_NAMES = ("none", "Omitted", "string", "unicode_type", "void")
 OBJECT_PATTERN = re.compile(r"(Dict|Function|List)Type|List|NPDatetime|NPTimedelta|pyobject|Set")
 SCALAR_PATTERN = re.compile(r"bool|(complex|float|u?int)\d+|u?intc|[cfiu]\d+|b1|double")
 SCALAR_ALIASES = {"boolean": "bool", "bool_": "bool", "int_": "int64", "intp": "int64"}
+# The ufuncs of the operators whose results are integers.
+INTEGER_UFUNCS: set[np.ufunc] = {np.add, np.subtract, np.multiply, np.floor_divide, np.remainder}
+INTEGER_UFUNCS |= {np.power, np.left_shift, np.right_shift}
+INTEGER_UFUNCS |= {np.bitwise_and, np.bitwise_or, np.bitwise_xor}
 
 
 class Type:
@@ -78,6 +82,37 @@ def wrap_narrow_operator(name: str, original: Function) -> Function:
     return apply_operator
 
 
+def is_narrow_integer(value: Any) -> bool:
+    """Libraries need their arrays of indexes to keep the type `intp`."""
+    dtype = value.dtype if isinstance(value, (np.generic, np.ndarray)) else np.dtype(object)
+    return dtype.kind in "iu" and dtype.itemsize < 8 and dtype.type is not np.intp
+
+
+def widen_operands(operands: Sequence[Any]) -> Sequence[Any]:
+    """A Python integer is an `int64` in Numba, whereas NumPy gives it the other operand's type."""
+    if int in map(type, operands) and any(map(is_narrow_integer, operands)):
+        return [np.int64(item) if type(item) is int else item for item in operands]
+    return operands
+
+
+def wrap_array_power(original: Function) -> Function:
+    """Unlike the other operators, it may not pass its operands to a ufunc."""
+    return lambda *operands: original(*(widen_operands(operands) if active_functions else operands))
+
+
+def wrap_ufunc_call(original: Function) -> Function:
+    def call_ufunc(ufunc: Any, /, *arguments: Any, **options: Any) -> Any:
+        if not (active_functions and ufunc in INTEGER_UFUNCS):
+            return original(ufunc, *arguments, **options)
+        operands, outputs = widen_operands(arguments[:2]), (*arguments[2:], options.get("out"))
+        # A widened operand must not fail `codes |= codes << 1` for unsigned `codes`.
+        if any(map(is_narrow_integer, outputs)) and np.result_type(*operands).kind == "i":
+            options.setdefault("casting", "unsafe")
+        return original(ufunc, *operands, *arguments[2:], **options)
+
+    return call_ufunc
+
+
 @functools.cache
 def widen_silent_operators() -> None:
     """NumPy reports no overflow of these, so they get Numba's 64 bits in its functions."""
@@ -91,6 +126,8 @@ def widen_silent_operators() -> None:
     operators += [(owner, name) for owner in owners for name in names]
     for owner, name in operators:
         wrap_attribute(owner, name, functools.partial(wrap_narrow_operator, name))
+    wrap_attribute(np.ndarray, "__pow__", wrap_array_power)
+    wrap_attribute(np.ufunc, "__call__", wrap_ufunc_call)
 
 
 def detect_overflow(function: Any) -> Any:
