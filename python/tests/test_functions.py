@@ -3,6 +3,7 @@
 The tests of Python functions install the runtime in `XDG_DATA_HOME` if it is absent.
 """
 
+import contextlib
 import dataclasses
 import enum
 import functools
@@ -1138,3 +1139,18 @@ def test_only_the_numba_copy_of_a_function_checks_integers(series: xr.DataArray)
     assert apply_to_series(lambda _: a_wrapper(2) + compute_square(2**40) % 10, series) == 10
     with pytest.raises(hashfold.StepFailedError, match="overflow of a 64-bit integer"):
         apply_to_series(lambda _: compute_square(2) + wrapper(2**40), series)
+
+
+@needs_runtime
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="packages have no integer checks")
+def test_numba_function_of_a_package_has_no_unbounded_integers(
+    series: xr.DataArray, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    source = "import numba\n@numba.njit\ndef compute_square(value):\n    return value * value\n"
+    (tmp_path / "squarelib.py").write_text(source)
+    monkeypatch.setattr(sys, "path", [*sys.path])
+    hashfold.use_packages(tmp_path / "squarelib.py")
+    compute_square = importlib.import_module("squarelib").compute_square
+    expected = compute_square(2**40) % 1000
+    with contextlib.suppress(hashfold.StepFailedError):
+        assert apply_to_series(lambda _: compute_square(2**40) % 1000, series) == expected
