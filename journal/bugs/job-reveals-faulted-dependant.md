@@ -22,8 +22,8 @@ after the first was closed.
 - **The lookup** of a step that awaited a faulted thunk was faulted only if the step was a related key. An await now adds its key, and
   those that tail-called it. Before, that needed a record with conflicting outcomes.
 
-Listing every output that inherits a fault was rejected: each job could add a whole graph to every node's table of faults. So the lookup
-of such an output is `not_found` until a review reaches its job.
+Listing every output that inherits a fault was rejected: each job could add a whole graph to every node's table of faults. The lookup
+of such an output reads [a record of its own](faulted-dependant-is-not-found.md) instead.
 
 ## Test
 

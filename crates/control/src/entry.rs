@@ -111,7 +111,10 @@ impl Entry {
                     | Command::Review(ReviewCommand::AddDescendants(fault)) => {
                         keys.extend(fault.related_keys.iter().chain([&fault.key]));
                     }
-                    Command::Review(ReviewCommand::DiscloseFaults { keys: disclosed, .. }) => {
+                    Command::Review(
+                        ReviewCommand::DiscloseFaults { keys: disclosed, .. }
+                        | ReviewCommand::RecordReportedFaults { keys: disclosed, .. },
+                    ) => {
                         keys.extend(disclosed);
                     }
                     _ => {}

@@ -4,6 +4,7 @@ use crate::consensus::BarrierProgress;
 use crate::options::{REQUEST_TIMEOUT, Timeouts};
 use crate::record::{
     Publication, Record, Records, Value, derive_confirmation_key, derive_disclosure_key,
+    derive_reported_fault_key,
 };
 use crate::shared::LeaseStatus;
 use crate::{Control, ControlError, InvalidationVersion};
@@ -183,6 +184,25 @@ impl Control {
     fn is_fault_disclosed(&self, tenant: TenantId, key: &Hash) -> Result<bool, ControlError> {
         let key = derive_disclosure_key(tenant, key);
         Ok(self.shared.table.read_table(|table| table.get_record(key))?.is_some())
+    }
+
+    /// Turns each miss among the `lookups` of `keys` into `Faulted` if a job of `tenant` has reported it
+    /// so, by this node's table.
+    pub fn apply_reported_faults(
+        &self,
+        tenant: TenantId,
+        keys: &[Hash],
+        lookups: &mut [Lookup],
+    ) -> Result<(), ControlError> {
+        if self.shared.faults.borrow().count() == 0 {
+            return Ok(());
+        }
+        let (indexes, missed_keys) = list_misses(keys, lookups);
+        let keys =
+            Vec::from_iter(missed_keys.iter().map(|key| derive_reported_fault_key(tenant, key)));
+        self.shared.table.read_table(|table| {
+            table.read_records(&keys, |offset, _| lookups[indexes[offset]] = Lookup::Faulted)
+        })
     }
 
     /// The invalidation version for which each of the tenant's publications was checked, by this

@@ -121,6 +121,10 @@ pub fn derive_disclosure_key(tenant: TenantId, computation: &Hash) -> Hash {
     derive_key(&(49u8, tenant, computation))
 }
 
+pub fn derive_reported_fault_key(tenant: TenantId, computation: &Hash) -> Hash {
+    derive_key(&(50u8, tenant, computation))
+}
+
 pub fn derive_job_key(job: JobId) -> Hash {
     derive_key(&(1u8, job))
 }

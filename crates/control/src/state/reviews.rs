@@ -1,7 +1,10 @@
 //! Suspects, and the checks of returned results that the cluster still owes.
 
 use super::{CommandError, Faults, Membership, State, Transaction};
-use crate::record::{Record, Records, Value, derive_confirmation_key, derive_disclosure_key};
+use crate::record::{
+    Record, Records, Value, derive_confirmation_key, derive_disclosure_key,
+    derive_reported_fault_key,
+};
 use crate::{Fault, Rejection};
 use hashfold_model::{DiskId, Hash, JobId, MemberRole, NodeIndex, TenantId};
 use serde::{Deserialize, Serialize};
@@ -68,6 +71,12 @@ pub enum ReviewCommand {
     },
     /// States that the faults of these keys need no further search for a faulty node.
     EndArbitrations(Vec<Hash>),
+    /// States that a job of `tenant` reported the outputs `keys` as faulted. Unlike `DiscloseFaults`, it
+    /// needs no related key, and makes none visible to a run, which would reveal who has computed it.
+    RecordReportedFaults {
+        tenant: TenantId,
+        keys: Vec<Hash>,
+    },
 }
 
 impl Faults {
@@ -173,13 +182,12 @@ impl<R: Records> Transaction<'_, R> {
                 self.confirm_publications(tenant, version, &keys)?;
             }
             ReviewCommand::DiscloseFaults { tenant, keys } => {
-                let log_index = self.log_index;
-                state.table_index = log_index;
-                let keys =
-                    Vec::from_iter(keys.iter().map(|key| derive_disclosure_key(tenant, key)));
-                self.records.update_records(&keys, |_, record| {
-                    record.is_none().then_some(Record { log_index, value: Value::FaultDisclosure })
-                })?;
+                self.insert_disclosures(keys.iter().map(|key| derive_disclosure_key(tenant, key)))?;
+            }
+            ReviewCommand::RecordReportedFaults { tenant, keys } => {
+                self.insert_disclosures(
+                    keys.iter().map(|key| derive_reported_fault_key(tenant, key)),
+                )?;
             }
             ReviewCommand::StallSweep(version) => {
                 let faults = Arc::make_mut(&mut state.faults);
@@ -201,6 +209,14 @@ impl<R: Records> Transaction<'_, R> {
             }
         }
         Ok(())
+    }
+
+    fn insert_disclosures(&mut self, keys: impl Iterator<Item = Hash>) -> Result<(), CommandError> {
+        let log_index = self.log_index;
+        self.state.table_index = log_index;
+        Ok(self.records.update_records(&Vec::from_iter(keys), |_, record| {
+            record.is_none().then_some(Record { log_index, value: Value::FaultDisclosure })
+        })?)
     }
 
     pub(super) fn confirm_publications(

@@ -1,6 +1,7 @@
 //! Applies the logged faults and suspects to publications.
 
 use super::{FaultLog, MAX_KEYS_PER_COMMAND};
+use crate::types::{Answer, AnswerStatus};
 use hashfold_control::{
     Command, ControlError, Fault, Faults, InvalidationVersion, Lookup, NO_NODE, ReviewCommand,
 };
@@ -77,6 +78,29 @@ impl FaultLog {
                 self.control
                     .propose(Command::Review(ReviewCommand::DiscloseFaults { tenant, keys }))
                     .await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes the tenant's lookups agree with the `outputs` of a report that only inherit a fault. Those
+    /// are no related keys, since every node keeps those in memory.
+    pub(crate) async fn record_reported_faults(
+        &self,
+        tenant: TenantId,
+        outputs: &[Answer],
+    ) -> Result<(), ControlError> {
+        let faulted =
+            outputs.iter().filter(|a| matches!(a.status, AnswerStatus::DeterminismFault(_)));
+        let keys = Vec::from_iter(faulted.map(|answer| answer.computation));
+        for keys in keys.chunks(MAX_KEYS_PER_COMMAND) {
+            let mut lookups = self.control.read_local_publications(tenant, keys)?;
+            self.control.apply_reported_faults(tenant, keys, &mut lookups)?;
+            let missed = keys.iter().zip(lookups).filter(|(_, lookup)| *lookup == Lookup::NotFound);
+            let keys = Vec::from_iter(missed.map(|(key, _)| *key));
+            if !keys.is_empty() {
+                let command = ReviewCommand::RecordReportedFaults { tenant, keys };
+                self.control.propose(Command::Review(command)).await?;
             }
         }
         Ok(())

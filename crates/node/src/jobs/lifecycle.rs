@@ -386,6 +386,7 @@ impl Jobs {
             let finish = self.create_finish_command(entry, state, totals, &report);
             let (settlement, finish) = tokio::join!(biased; settlement, finish);
             let finish = finish?;
+            self.fault_log.record_reported_faults(tenant, &report.outputs).await?;
             let mut ending = live.add_progress(finish.clone());
             if observer.options.requires_acceptance {
                 let covering = self.cover_outputs(entry, &report, &finish);

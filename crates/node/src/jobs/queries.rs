@@ -219,7 +219,9 @@ impl Jobs {
         tenant: TenantId,
         keys: &[Hash],
     ) -> Result<Vec<Answer>, JobError> {
-        let lookups = self.control.lookup_publications(tenant, keys).await?;
+        let mut lookups = self.control.lookup_publications(tenant, keys).await?;
+        let apply_faults = || self.control.apply_reported_faults(tenant, keys, &mut lookups);
+        self.run_in_place(keys.len(), apply_faults)?;
         let is_failure = |lookup: &Lookup| matches!(lookup, Lookup::Found(Outcome::Failure(_)));
         let failed = keys.iter().zip(&lookups).filter(|(_, lookup)| is_failure(lookup));
         let mut failed: Vec<Hash> =

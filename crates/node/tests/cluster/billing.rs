@@ -213,11 +213,13 @@ async fn probe_faulted_dependant(steps: &[Value], fuel: u64, is_computed: bool) 
         format!("{} {lookups:?}", describe_report(&report))
     };
     let unreviewed = observe_job().await;
+    // A later run must not depend on what the first has recorded for lookups.
+    let repeated = describe_report(&run_as(&cluster, TENANT, &lines, None).await);
     // An unrelated fault has every job reviewed.
     let fault = Fault { key: Hash([9; 32]), ..Fault::default() };
     gateway.control().propose(Command::Fault(fault)).await.unwrap();
     crate::invalidation::wait_for_faults(&cluster, |faults| !faults.needs_review()).await;
-    format!("{estimate:?} {unreviewed} {}", observe_job().await)
+    format!("{estimate:?} {unreviewed} {repeated} {}", observe_job().await)
 }
 
 async fn assert_dependant_is_hidden(steps: &[Value], fuel: u64) {

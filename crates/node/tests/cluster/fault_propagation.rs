@@ -241,20 +241,23 @@ async fn check_whose_tail_calls_leave_the_recorded_chain_and_never_end_is_a_faul
     }
 }
 
-/// The expected failure for `journal/open-bugs/faulted-dependant-is-not-found.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the lookup gives NotFound")]
 async fn lookup_shows_the_fault_of_a_dependant_whose_job_follows_the_review() {
     let mut cluster = Cluster::start_with_options(5, disable_checks).await;
     let (mut lines, key) = create_shared_step(&mut cluster).await;
     cluster.run_lines(&lines).await;
     record_conflict(cluster.get_gateway(), key).await;
     sleep(Duration::from_secs(120)).await;
+    let fault_count = cluster.get_gateway().control().subscribe_faults().borrow().count();
     lines.push(create_step("dependant", "toolbox", "increment", &["shared"]));
     let answer = cluster.run_lines(&lines).await.outputs.remove(0);
     assert!(matches!(answer.status, AnswerStatus::DeterminismFault(_)), "{answer:?}");
-    sleep(Duration::from_secs(120)).await;
-    let answers = cluster.get_gateway().jobs.lookup_results(TENANT, &[answer.computation]).await;
-    let status = answers.unwrap().remove(0).status;
-    assert!(matches!(status, AnswerStatus::DeterminismFault(_)), "the lookup gives {status:?}");
+    let (keys, other_tenant) = ([answer.computation], cluster.create_tenant("other").await);
+    for node in cluster.nodes.values() {
+        let status = node.jobs.lookup_results(TENANT, &keys).await.unwrap().remove(0).status;
+        assert!(matches!(status, AnswerStatus::DeterminismFault(_)), "the lookup gives {status:?}");
+        let answers = node.jobs.lookup_results(other_tenant, &keys).await.unwrap();
+        assert_eq!(answers[0].status, AnswerStatus::NotFound);
+        assert_eq!(node.control().subscribe_faults().borrow().count(), fault_count);
+    }
 }
