@@ -32,6 +32,10 @@ impl<T> AsRef<[u8]> for ReservedBytes<T> {
     }
 }
 
+/// The length of a body that is in memory. Its size hint does not survive [`attach_memory`].
+#[derive(Clone)]
+struct BufferedLength(u64);
+
 /// Keeps `memory` until the connection has written or dropped every frame of `response`.
 pub fn attach_memory<T: Send + Sync + 'static>(response: Response, memory: T) -> Response {
     let (memory, length) = (Arc::new(memory), response.body().size_hint().exact());
@@ -41,25 +45,29 @@ pub fn attach_memory<T: Send + Sync + 'static>(response: Response, memory: T) ->
         response.map(|body| Body::new(body.map_frame(move |frame| frame.map_data(&wrap_bytes))));
     if let Some(length) = length {
         response.headers_mut().insert(axum::http::header::CONTENT_LENGTH, length.into());
+        response.extensions_mut().insert(BufferedLength(length));
     }
     response
 }
 
-/// Counts the descriptions and reports that a route loads.
+/// Counts the descriptions, reports and objects that a route loads.
 pub async fn count_read_memory(
     State(gateway): State<Gateway>,
     caller: Caller,
     request: Request,
     next: Next,
 ) -> Result<Response> {
-    let measure_response = |response: &Response| response.body().size_hint().lower();
+    let measure_response = |response: &Response| match response.extensions().get() {
+        Some(BufferedLength(length)) => *length,
+        None => response.body().size_hint().lower(),
+    };
     let result = gateway.node.run_request(caller.tenant, next.run(request), measure_response).await;
     match result {
         Ok((response, Some(memory))) => Ok(attach_memory(response, memory)),
         Ok((response, None)) => Ok(response),
         Err(_) => {
             let message =
-                "the node's memory for the tenant's reads of graphs and reports is in use";
+                "the node's memory for the tenant's reads of graphs, reports and objects is in use";
             Err(ApiError::new(ErrorCode::Overloaded, message))
         }
     }

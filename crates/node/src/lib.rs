@@ -36,7 +36,7 @@ pub use options::{NodeOptions, WallClock};
 pub use processor::{CpuTimes, Processor, SimulatedProcessor, ThreadClock};
 pub use retention::{DeletionStatus, RefUpdate, Retention, Uploader};
 pub use services::{
-    MEMORY_WAIT_TIMEOUT, ReadMemory, RequestBudget, Reservation, Services, StartError,
+    MEMORY_WAIT_TIMEOUT, ObjectMemory, ReadMemory, RequestBudget, Reservation, Services, StartError,
 };
 pub use storage::{AbsenceProof, ObjectStatus, Storage};
 pub use types::{

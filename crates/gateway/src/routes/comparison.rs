@@ -12,7 +12,7 @@ use hashfold_audit::{
 };
 use hashfold_client::api::{ChangedRange, OutputChange, OutputComparison, ValueChanges};
 use hashfold_model::{Graph, Handle, JobId, Kind, Map, Object, StepIndex, TenantId, Tree};
-use hashfold_node::JobError;
+use hashfold_node::{JobError, ObjectMemory};
 use std::sync::Arc;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
@@ -45,29 +45,33 @@ impl ObjectReader<'_> {
         &mut self,
         tenant: TenantId,
         Handle { kind, size, hash }: Handle,
-    ) -> Result<Option<Object>> {
+    ) -> Result<Option<(Object, ObjectMemory)>> {
         if self.read_bytes >= MAX_READ_BYTES || kind == Kind::Blob && size > MAX_OBJECT_BYTES {
             return Ok(None);
         }
         let location = self.gateway.locate_downloads(tenant, &[hash]).await?.pop().flatten();
         let location = location.ok_or_else(|| ApiError::from_unknown_objects(&[hash]))?;
-        let object = self.gateway.load_objects(tenant, &[location], u64::MAX).await?.remove(0);
+        let (mut objects, memory) =
+            self.gateway.load_objects(tenant, &[location], u64::MAX).await?;
+        let object = objects.remove(0);
         self.read_bytes += MIN_CHARGED_BYTES.max(object.bytes().len() as u64);
-        Ok(Some(object))
+        Ok(Some((object, memory)))
     }
 
     async fn read_array(
         &mut self,
         tenant: TenantId,
         result: Handle,
-    ) -> Result<Option<(Tree, ArrayMetadata)>> {
-        let Some(object) = self.read_object(tenant, result).await? else { return Ok(None) };
+    ) -> Result<Option<(Tree, ArrayMetadata, [ObjectMemory; 2])>> {
+        let Some((object, tree_memory)) = self.read_object(tenant, result).await? else {
+            return Ok(None);
+        };
         let tree = Tree::decode(object.bytes()).map_err(ApiError::from_invalid_input)?;
         let Some(entry) = tree.find_entry(METADATA_NAME) else { return Ok(None) };
         let metadata = self.read_object(tenant, entry).await?;
-        Ok(metadata
-            .and_then(|object| ArrayMetadata::decode(object.bytes()))
-            .map(|metadata| (tree, metadata)))
+        Ok(metadata.and_then(|(object, memory)| {
+            Some((tree, ArrayMetadata::decode(object.bytes())?, [tree_memory, memory]))
+        }))
     }
 
     /// Also returns whether the arrays differ only in their tiling.
@@ -79,10 +83,14 @@ impl ObjectReader<'_> {
         if results.iter().any(|result| result.kind != Kind::Tree) {
             return Ok(None);
         }
-        let Some((first_tree, first)) = self.read_array(tenants[0], results[0]).await? else {
+        let Some((first_tree, first, _first_memory)) =
+            self.read_array(tenants[0], results[0]).await?
+        else {
             return Ok(None);
         };
-        let Some((second_tree, second)) = self.read_array(tenants[1], results[1]).await? else {
+        let Some((second_tree, second, _second_memory)) =
+            self.read_array(tenants[1], results[1]).await?
+        else {
             return Ok(None);
         };
         let Some(mut comparison) = ArrayComparison::new([first, second]) else { return Ok(None) };
@@ -98,7 +106,8 @@ impl ObjectReader<'_> {
                 continue;
             }
             let first = self.read_object(tenants[0], first).await?;
-            let Some((first, second)) = first.zip(self.read_object(tenants[1], second).await?)
+            let Some(((first, _first_memory), (second, _second_memory))) =
+                first.zip(self.read_object(tenants[1], second).await?)
             else {
                 is_complete = false;
                 break;

@@ -13,7 +13,7 @@ use hashfold_client::api::{
     DownloadEntry, ErrorCode, MAX_BATCHED_BLOB_BYTES, ObjectRecord, binary,
 };
 use hashfold_model::{Handle, Hash, Kind, Location, Object, TenantId, Tree};
-use hashfold_node::ObjectStatus;
+use hashfold_node::{ObjectMemory, ObjectStatus};
 use hashfold_replication::{LocateError, Missing, TransferMeter};
 use hashfold_store::CHUNK_BYTES;
 use serde::Deserialize;
@@ -25,6 +25,8 @@ const MAX_BATCH_LENGTH: usize = 4096;
 const RESPONSE_BYTES: u64 = 8 << 20;
 /// Verifying a chunk takes longer than sending it.
 const CONCURRENT_CHUNK_COUNT: usize = 4;
+/// The memory of a tree's encoding, decoded entries and JSON, for each byte of the encoding.
+const TREE_MEMORY_FACTOR: u64 = 6;
 
 pub fn create_routes() -> OpenApiRouter<Gateway> {
     OpenApiRouter::new().routes(routes!(get_object)).routes(routes!(download_objects))
@@ -89,34 +91,48 @@ impl GatewayState {
         ApiError::new(ErrorCode::Lost, message)
     }
 
-    /// Returns the prefix of `locations` that ends with the object that reaches `max_bytes`.
+    /// Returns the prefix of `locations` that ends with the object that reaches `max_bytes`. Keep the
+    /// [`ObjectMemory`] for as long as the objects, or anything decoded from them.
     pub(super) async fn load_objects(
         &self,
         tenant: TenantId,
         locations: &[Location],
         max_bytes: u64,
-    ) -> Result<Vec<Object>> {
+    ) -> Result<(Vec<Object>, ObjectMemory)> {
         let store = self.node.store().clone();
-        let hashes: Vec<_> = locations.iter().map(|location| location.handle.hash).collect();
-        let _pins: Vec<_> = hashes.iter().map(|hash| store.pin(*hash)).collect();
+        let handles: Vec<_> = locations.iter().map(|location| location.handle).collect();
+        let _pins: Vec<_> = handles.iter().map(|handle| store.pin(handle.hash)).collect();
         if let Err(missing) = self.node.storage.fetch_or_restore_objects(tenant, locations).await {
             return Err(self.explain_missing_object(missing).await);
         }
-        self.run_blocking(move || {
-            let (mut objects, mut byte_count) = (Vec::new(), 0);
-            for hash in hashes {
-                // A corrupt copy is dropped by the read, so that the retry fetches another.
-                let object = store.read_object(&hash).map_err(ApiError::from_unavailability)?;
-                let object = object.ok_or(Missing(hash))?;
-                byte_count += object.bytes().len() as u64;
-                objects.push(object);
+        let measure_prefix = move || {
+            let (mut hashes, mut byte_count, mut memory_bytes) = (Vec::new(), 0, 0);
+            for handle @ Handle { kind, size, hash } in handles {
+                if kind == Kind::Blob {
+                    byte_count += size;
+                    // Only `download_objects` keeps many small blobs, and it reserves a buffer for them.
+                    memory_bytes += if is_large(handle) { size } else { 0 };
+                } else {
+                    let length = store.find_length(&hash).ok_or(Missing(hash))?;
+                    byte_count += length;
+                    memory_bytes += TREE_MEMORY_FACTOR * length;
+                }
+                hashes.push(hash);
                 if byte_count >= max_bytes {
                     break;
                 }
             }
-            Ok(objects)
-        })
-        .await
+            Ok::<_, Missing>((store, hashes, memory_bytes))
+        };
+        let (store, hashes, memory_bytes) = self.run_blocking(measure_prefix).await?;
+        let memory = self.node.reserve_object_memory(memory_bytes).await;
+        let read_object = move |hash: &Hash| -> Result<Object> {
+            // A corrupt copy is dropped by the read, so that the retry fetches another.
+            let object = store.read_object(hash).map_err(ApiError::from_unavailability)?;
+            Ok(object.ok_or(Missing(*hash))?)
+        };
+        let read_objects = move || hashes.iter().map(read_object).collect::<Result<_>>();
+        Ok((self.run_blocking(read_objects).await?, memory))
     }
 }
 
@@ -150,8 +166,9 @@ async fn get_object(
     if location.handle.kind == Kind::Blob {
         return stream_blob(gateway, caller.tenant, location, range).await;
     }
-    let object = gateway.load_objects(caller.tenant, &[location], RESPONSE_BYTES).await?.remove(0);
-    let tree = Tree::decode(object.bytes()).map_err(ApiError::from_invalid_input)?;
+    let (mut objects, _memory) =
+        gateway.load_objects(caller.tenant, &[location], RESPONSE_BYTES).await?;
+    let tree = Tree::decode(objects.remove(0).bytes()).map_err(ApiError::from_invalid_input)?;
     let entries = tree.entries().iter();
     let records =
         entries.map(|entry| ObjectRecord { name: Some(entry.name.clone()), ..entry.handle.into() });
@@ -235,7 +252,8 @@ async fn download_objects(
     let blobs = small_objects.iter().filter(|location| location.handle.kind == Kind::Blob);
     let buffer_bytes = blobs.map(|location| location.handle.size).sum();
     let reservation = gateway.reserve_buffer(caller.tenant, buffer_bytes).await?;
-    let objects = gateway.load_objects(caller.tenant, &small_objects, RESPONSE_BYTES).await?;
+    let (objects, _memory) =
+        gateway.load_objects(caller.tenant, &small_objects, RESPONSE_BYTES).await?;
     let view = gateway.node.control().subscribe_view().borrow().clone();
     let mut remaining_objects = objects.iter();
     let entries = locations.iter().map_while(|location| match location {

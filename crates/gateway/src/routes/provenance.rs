@@ -9,8 +9,33 @@ use axum::{Json, extract::State};
 use hashfold_audit::{Provenance, StoredObjects, find_first_differences};
 use hashfold_client::api::{DifferenceRecord, SourceRecord, UsePage, UseRecord};
 use hashfold_model::{Graph, Handle, Hash, JobId, Kind, Location, Map, Object, TenantId, Tree};
+use hashfold_node::ObjectMemory;
 use std::sync::Arc;
 use utoipa_axum::{router::OpenApiRouter, routes};
+
+/// An entry of [`StoredObjects::handles`] or [`StoredObjects::trees`], with the table's spare capacity.
+const TABLE_ENTRY_BYTES: u64 = 160;
+/// `uses` may keep this much of the objects of earlier jobs, however small each job is.
+const MIN_CACHE_BYTES: u64 = 16 << 20;
+
+/// Stored objects, and the request's memory that they take.
+#[derive(Default)]
+struct ObjectCache {
+    objects: StoredObjects,
+    memory: Vec<ObjectMemory>,
+    size_bytes: u64,
+    /// The most that one graph has added.
+    max_graph_bytes: u64,
+}
+
+impl ObjectCache {
+    /// Successive jobs share most trees, but those of a whole page may exceed the node's memory.
+    fn clear_if_full(&mut self) {
+        if self.size_bytes > MIN_CACHE_BYTES.max(2 * self.max_graph_bytes) {
+            *self = Self { max_graph_bytes: self.max_graph_bytes, ..Self::default() };
+        }
+    }
+}
 
 pub fn create_routes() -> OpenApiRouter<Gateway> {
     OpenApiRouter::new()
@@ -31,8 +56,11 @@ impl GatewayState {
         &self,
         tenant: TenantId,
         graph: &Graph,
-        objects: &mut StoredObjects,
+        cache: &mut ObjectCache,
     ) -> Result<()> {
+        cache.clear_if_full();
+        let (objects, initial_bytes) = (&mut cache.objects, cache.size_bytes);
+        let mut handle_count = objects.handles.len();
         let literals =
             graph.literals().iter().map(|bytes| Object::from_blob(bytes.clone()).handle());
         objects.handles.extend(literals.map(|handle| (handle.hash, handle)));
@@ -52,13 +80,20 @@ impl GatewayState {
                 trees.iter().flat_map(|(_, tree)| tree.entries()).map(|entry| entry.handle);
             level =
                 entries.filter(|entry| entry.kind == Kind::Tree).map(|entry| entry.hash).collect();
+            let entry_count = objects.handles.len() - handle_count + trees.len();
+            let tree_bytes: u64 = trees.iter().map(|(_, tree)| tree.get_memory_bytes()).sum();
+            let size_bytes = TABLE_ENTRY_BYTES * entry_count as u64 + tree_bytes;
+            cache.memory.push(self.node.reserve_object_memory(size_bytes).await);
+            cache.size_bytes += size_bytes;
+            handle_count = objects.handles.len();
             objects.trees.extend(trees);
         }
+        cache.max_graph_bytes = cache.max_graph_bytes.max(cache.size_bytes - initial_bytes);
         Ok(())
     }
 
     async fn load_trees(&self, tenant: TenantId, trees: &[Location]) -> Result<Vec<(Hash, Tree)>> {
-        let objects = self.load_objects(tenant, trees, u64::MAX).await?;
+        let (objects, _memory) = self.load_objects(tenant, trees, u64::MAX).await?;
         let decode_tree = |object: Object| {
             let tree = Tree::decode(object.bytes()).map_err(ApiError::from_invalid_input)?;
             Ok((object.handle().hash, tree))
@@ -79,12 +114,12 @@ async fn list_sources(
 ) -> Result<Json<Vec<SourceRecord>>> {
     let scope = gateway.select_step_scope(caller, computation).await?;
     let graph = gateway.load_ancestry(scope, computation).await?;
-    let mut objects = StoredObjects::default();
-    gateway.load_stored_objects(scope.tenant, &graph, &mut objects).await?;
+    let mut cache = ObjectCache::default();
+    gateway.load_stored_objects(scope.tenant, &graph, &mut cache).await?;
     let list_records = move || {
         let names: Map<_, _> =
             graph.labels().iter().rev().map(|label| (label.step, label.name)).collect();
-        let sources = Provenance::new(&graph, &objects).list_sources().into_iter();
+        let sources = Provenance::new(&graph, &cache.objects).list_sources().into_iter();
         let records = sources.map(|source| {
             let Handle { kind, size, hash } = source.object;
             let step = names.get(&source.step).map(ToString::to_string).unwrap_or_default();
@@ -107,7 +142,7 @@ async fn list_uses(
     Query(page): Query<PageParameters>,
 ) -> Result<Json<UsePage>> {
     let entries = gateway.list_entries(caller, page).await?;
-    let (mut uses, mut objects) = (Vec::new(), StoredObjects::default());
+    let (mut uses, mut cache) = (Vec::new(), ObjectCache::default());
     let mut released_jobs = Vec::new();
     for entry in &entries {
         let job = caller.get_visible_id(entry);
@@ -116,18 +151,18 @@ async fn list_uses(
             continue;
         }
         let graph = gateway.load_job_graph(caller.tenant, entry.id).await?;
-        gateway.load_stored_objects(caller.tenant, &graph, &mut objects).await?;
+        gateway.load_stored_objects(caller.tenant, &graph, &mut cache).await?;
         let search_graph = move || {
-            let outputs = Provenance::new(&graph, &objects).list_dependent_outputs(hash);
+            let outputs = Provenance::new(&graph, &cache.objects).list_dependent_outputs(hash);
             let hashes = if outputs.is_empty() { Vec::new() } else { graph.compute_hashes() };
             uses.extend(outputs.into_iter().map(|label| UseRecord {
                 job,
                 name: label.name.to_owned(),
                 computation: hashes[label.step as usize],
             }));
-            (uses, objects)
+            (uses, cache)
         };
-        (uses, objects) = gateway.run_blocking(search_graph).await;
+        (uses, cache) = gateway.run_blocking(search_graph).await;
     }
     Ok(Json(UsePage { uses, searched_job_count: entries.len() as u64, released_jobs }))
 }
@@ -158,4 +193,22 @@ async fn list_differences(
         }
     });
     Ok(Json(records.collect()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn cache_keeps_at_most_twice_the_objects_of_its_largest_graph() {
+        let measure_kept_bytes = |size_bytes, max_graph_bytes| {
+            let mut cache = ObjectCache { size_bytes, max_graph_bytes, ..ObjectCache::default() };
+            cache.clear_if_full();
+            cache.size_bytes
+        };
+        assert_eq!(measure_kept_bytes(MIN_CACHE_BYTES, 1), MIN_CACHE_BYTES);
+        assert_eq!(measure_kept_bytes(MIN_CACHE_BYTES + 1, 1), 0);
+        assert_eq!(measure_kept_bytes(2 << 30, 1 << 30), 2 << 30);
+        assert_eq!(measure_kept_bytes(3 << 30, 1 << 30), 0);
+    }
 }

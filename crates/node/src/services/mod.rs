@@ -26,7 +26,7 @@ pub(crate) use graph_memory::{
 pub(crate) use holds::{Hold, Release, RemotePins};
 pub(crate) use parts::PendingParts;
 pub(crate) use read_memory::BackgroundReader;
-pub use read_memory::{MEMORY_WAIT_TIMEOUT, ReadMemory};
+pub use read_memory::{MEMORY_WAIT_TIMEOUT, ObjectMemory, ReadMemory};
 pub use request_budget::{RequestBudget, Reservation};
 pub(crate) use submission_queue::{JobDemand, JobMemory};
 pub(crate) use write_pacing::WritePacer;

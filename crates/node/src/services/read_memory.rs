@@ -1,4 +1,4 @@
-//! Counts the descriptions and reports that clients' requests load, and what they derive from them.
+//! Counts the descriptions, reports and objects that clients' requests load, and what they derive from them.
 //!
 //! The functions that load them reserve the memory for the task's request, so no route can omit it.
 //! They never fail for lack of it, since a caller could take that error for a lost object.
@@ -10,7 +10,7 @@ use crate::types::{JobError, RETRY_AFTER};
 use hashfold_model::{Hash, Map, SharedLimit, TenantId};
 use parking_lot::Mutex;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::{cmp::Reverse, pin::pin, time::Duration};
 use tokio::{sync::Notify, time::timeout};
 
@@ -43,6 +43,8 @@ pub(super) type BackgroundBudgets = Mutex<Map<BackgroundReader, RequestBudget>>;
 struct Request {
     /// With the largest loads and their hashes, largest first.
     memory: Mutex<(Reservation, Vec<(Hash, u64)>)>,
+    /// The sum of the request's [`ObjectMemory`] values.
+    object_bytes: AtomicU64,
     has_timeout: AtomicBool,
     timed_out: Notify,
 }
@@ -54,6 +56,20 @@ tokio::task_local! {
 /// The memory that a request has reserved.
 pub struct ReadMemory {
     _request: Arc<Request>,
+}
+
+/// Counts loaded objects toward their request. Once it is dropped, the request's later loads reuse its bytes.
+pub struct ObjectMemory {
+    request: Option<Arc<Request>>,
+    size_bytes: u64,
+}
+
+impl Drop for ObjectMemory {
+    fn drop(&mut self) {
+        if let Some(request) = &self.request {
+            request.object_bytes.fetch_sub(self.size_bytes, Ordering::Relaxed);
+        }
+    }
 }
 
 async fn wait_until_reserved(budget: &RequestBudget, mut try_reserve: impl FnMut() -> Option<()>) {
@@ -71,6 +87,7 @@ impl Services {
     ) -> Result<(T, Option<ReadMemory>), JobError> {
         let state = Arc::new(Request {
             memory: Mutex::new((self.read_budget.create_reservation(tenant), Vec::new())),
+            object_bytes: AtomicU64::new(0),
             has_timeout: AtomicBool::new(true),
             timed_out: Notify::new(),
         });
@@ -81,8 +98,8 @@ impl Services {
                 return Err(JobError::Overloaded { retry_after: RETRY_AFTER });
             }
         };
-        let (reservation, loads) = &mut *state.memory.lock();
-        let memory = (!loads.is_empty()).then(|| {
+        let (reservation, _) = &mut *state.memory.lock();
+        let memory = (!reservation.is_empty()).then(|| {
             reservation.shrink(measure_response(&response), self.compute_read_limit());
             ReadMemory { _request: state.clone() }
         });
@@ -106,10 +123,28 @@ impl Services {
                 loads.truncate(MAX_COUNTED_LOAD_COUNT);
             }
         }
+        self.grow_reservation(&request, size_bytes).await;
+    }
+
+    /// Waits until the task's request, if it has one, may use `size_bytes` besides the objects that it has.
+    pub async fn reserve_object_memory(&self, size_bytes: u64) -> ObjectMemory {
+        let memory = ObjectMemory { request: REQUEST.try_with(Arc::clone).ok(), size_bytes };
+        if let Some(request) = &memory.request {
+            let earlier_bytes = request.object_bytes.fetch_add(size_bytes, Ordering::Relaxed);
+            if earlier_bytes + size_bytes >= MIN_COUNTED_BYTES {
+                self.grow_reservation(request, size_bytes).await;
+            }
+        }
+        memory
+    }
+
+    /// Waits until the reservation covers all loads of `request`, of which the newest has `size_bytes`.
+    async fn grow_reservation(&self, request: &Request, size_bytes: u64) {
         let try_reserve = || {
             let (limit, (reservation, loads)) =
                 (self.compute_read_limit(), &mut *request.memory.lock());
-            let total_bytes = loads.iter().map(|(_, size_bytes)| size_bytes).sum();
+            let total_bytes = loads.iter().map(|(_, size_bytes)| size_bytes).sum::<u64>()
+                + request.object_bytes.load(Ordering::Relaxed);
             // A request without a timeout is not repeated, so it cannot wait for graphs to end.
             let allows_overdraft = || {
                 !request.has_timeout.load(Ordering::Relaxed) || self.has_spare_memory(size_bytes)

@@ -57,6 +57,10 @@ impl RequestBudget {
 }
 
 impl Reservation {
+    pub(super) fn is_empty(&self) -> bool {
+        self.size_bytes == 0
+    }
+
     /// Returns whether the reservation has at least `size_bytes` now.
     pub fn try_grow(&mut self, size_bytes: u64, limit: SharedLimit) -> bool {
         self.try_grow_if(size_bytes, limit, || true)

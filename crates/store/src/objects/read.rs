@@ -43,6 +43,16 @@ impl ObjectStore {
             .or_else(|| Some(shared.blobs.find_info(hash)?.handle))
     }
 
+    /// The length of the object's bytes, which for a tree is not the size in its handle.
+    pub fn find_length(&self, hash: &Hash) -> Option<u64> {
+        let shared = &self.shared;
+        let find_in = |segments| Some(find_extent(segments, hash)?.length);
+        (shared.find_in_memory(hash).map(|object| object.bytes().len() as u64))
+            .or_else(|| find_in(&shared.durable_segments))
+            .or_else(|| find_in(&shared.cache_segments))
+            .or_else(|| Some(shared.blobs.find_info(hash)?.handle.size))
+    }
+
     /// Never reads the disk, and so omits a mapped blob.
     pub fn find_in_memory(&self, hash: &Hash) -> Option<Object> {
         self.shared.find_in_memory(hash).filter(|object| !object.is_mapped())

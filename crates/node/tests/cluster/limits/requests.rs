@@ -8,7 +8,9 @@ use futures::{StreamExt, future::join_all, stream};
 use hashfold_audit::Signer;
 use hashfold_control::{Command, Principal, Role, hash_token};
 use hashfold_gateway::{GatewayOptions, create_router};
+use hashfold_model::{Handle, Object, Tree, TreeEntry};
 use hashfold_node::SimulatedProcessor;
+use serde_json::json;
 use std::{sync::Arc, time::Duration};
 use tokio::time::{sleep, timeout};
 use tower_service::Service;
@@ -33,7 +35,16 @@ async fn start_request(gateway: &Router, token: &str, route: &str, body: Body) -
 /// Returns the number of successful requests, after asserting that the others got status 429, and
 /// that one succeeds once the responses are read.
 async fn count_admitted_requests(gateway: &Router, route: &str, request_count: usize) -> usize {
-    let send = || start_request(gateway, OPERATOR_TOKEN, route, Body::empty());
+    count_admitted_bodies(gateway, route, &[], request_count).await
+}
+
+async fn count_admitted_bodies(
+    gateway: &Router,
+    route: &str,
+    body: &[u8],
+    request_count: usize,
+) -> usize {
+    let send = || start_request(gateway, OPERATOR_TOKEN, route, body.to_vec().into());
     let mut responses = join_all((0..request_count).map(|_| send())).await;
     responses.retain(|response| response.status() != StatusCode::TOO_MANY_REQUESTS);
     let count = responses.len();
@@ -83,7 +94,7 @@ async fn unread_downloads_are_limited() {
 async fn single_body_may_exceed_the_budget() {
     let cluster = Cluster::start(1).await;
     let padding = "x".repeat(BUFFER_BYTES as usize);
-    let graph = serde_json::json!({"name": "text", "text": padding}).to_string()
+    let graph = json!({"name": "text", "text": padding}).to_string()
         + "\n{\"name\": \"step\", \"select\": \"text\", \"offset\": 0, \"length\": 1}\n";
     let gateway = open_gateway(&cluster);
     let response = start_request(&gateway, OPERATOR_TOKEN, "POST /v1/jobs", graph.into()).await;
@@ -152,7 +163,7 @@ async fn json_body_is_not_decoded_on_a_full_node() {
     lines.push(create_step("slow", "toolbox", "spin 10000000 echo 1", &[]));
     let job = cluster.submit_graph(&parse_graph(&lines), Default::default()).await;
     let gateway = open_gateway(&cluster);
-    let body = serde_json::json!({"bucket": {"name": "data"}, "keys": vec![""; 200_000]});
+    let body = json!({"bucket": {"name": "data"}, "keys": vec![""; 200_000]});
     let route = "POST /v1/buckets/describe";
     let send = || start_request(&gateway, OPERATOR_TOKEN, route, body.to_string().into());
     assert_eq!(send().await.status(), StatusCode::TOO_MANY_REQUESTS);
@@ -183,4 +194,96 @@ async fn concurrent_verifications_of_large_ancestries_are_limited() {
     // Each takes 1.4 MiB of the 4 MiB for reads, and one may exceed that.
     let admitted_count = count_admitted_requests(&open_gateway(&cluster), &route, 8).await;
     assert!((1..=3).contains(&admitted_count), "{admitted_count} verifications");
+}
+
+async fn upload_handle(cluster: &mut Cluster, object: Object) -> Handle {
+    let handle = object.handle();
+    cluster.upload_object("object", object, 0).await;
+    handle
+}
+
+async fn upload_tree(
+    cluster: &mut Cluster,
+    entries: impl IntoIterator<Item = (String, Handle)>,
+) -> Handle {
+    let entries = entries.into_iter().map(|(name, handle)| TreeEntry { name, handle });
+    upload_handle(cluster, Object::from_tree(&Tree::new(entries.collect()).unwrap())).await
+}
+
+/// Its encoding has 100 bytes for each of `indexes`.
+async fn upload_directory(cluster: &mut Cluster, indexes: std::ops::Range<usize>) -> Handle {
+    let file = upload_handle(cluster, Object::from_blob(vec![1])).await;
+    upload_tree(cluster, indexes.map(|index| (format!("{index:055}"), file))).await
+}
+
+/// Runs a job whose output is `tree`, which it selects from another.
+async fn run_selection(cluster: &mut Cluster, tree: Handle) -> hashfold_node::JobReport {
+    let root = upload_tree(cluster, [("entry".into(), tree)]).await;
+    let selection = json!({"name": "output", "select": "root", "path": "entry"});
+    cluster.run_lines(&[json!({"name": "root", "hash": root.hash}), selection]).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn unread_listings_and_downloads_of_a_tree_are_limited() {
+    let mut cluster =
+        Cluster::start_with_options(3, |options| options.graph_memory_bytes = 16 << 20).await;
+    let (hash, gateway) =
+        (upload_directory(&mut cluster, 0..3000).await.hash, open_gateway(&cluster));
+    let listing_route = format!("GET /v1/objects/{hash}");
+    for (route, body) in [(&*listing_route, &[][..]), ("POST /v1/objects/download", &hash.0)] {
+        // A response has at least 0.3 MB, and reads have 4 MiB.
+        let count = count_admitted_bodies(&gateway, route, body, REQUEST_COUNT).await;
+        assert!((2..REQUEST_COUNT).contains(&count), "{route}: {count} requests");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn queries_of_large_objects_wait_for_the_graphs_of_a_full_node_and_then_take_turns() {
+    const TILE_BYTES: usize = 2 << 20;
+    let mut cluster = Cluster::start_with_options(1, |options| {
+        let processor = SimulatedProcessor::default();
+        processor.set_slowdown_factor(1000);
+        (options.processor, options.graph_memory_bytes) = (Arc::new(processor), 8 << 20);
+        options.measure_memory_bytes = || Some(1 << 40);
+    })
+    .await;
+    // No level of this tree is large, but a query keeps all of them.
+    let mut tree = upload_directory(&mut cluster, 0..1).await;
+    for level in 1..30 {
+        let files = upload_directory(&mut cluster, level..level + 1000).await;
+        tree = upload_tree(&mut cluster, [("files".into(), files), ("next".into(), tree)]).await;
+    }
+    let computation = run_selection(&mut cluster, tree).await.outputs[0].computation;
+    let mut array_jobs = Vec::new();
+    for value in [1, 2] {
+        let length = TILE_BYTES / 8;
+        let metadata = json!({
+            "dims": ["x"], "shape": [length], "dtype": "float64", "tile_lengths": [[length]], "coords": {}
+        });
+        let metadata = upload_handle(&mut cluster, Object::from_blob(metadata.to_string())).await;
+        let tile = upload_handle(&mut cluster, Object::from_blob(vec![value; TILE_BYTES])).await;
+        let entries = [("metadata.json".into(), metadata), ("tile.0".into(), tile)];
+        let array = upload_tree(&mut cluster, entries).await;
+        array_jobs.push(run_selection(&mut cluster, array).await.status.job);
+    }
+    let routes = [
+        format!("GET /v1/computations/{computation}/sources"),
+        // It skips the slow job, whose description is large.
+        format!("GET /v1/objects/{}/uses?skip=1", tree.hash),
+        format!("GET /v1/jobs/{}/comparison/{}", array_jobs[0], array_jobs[1]),
+    ];
+    let mut lines = create_outputs(&mut cluster).await;
+    lines.push(create_step("slow", "toolbox", "spin 10000000 echo 1", &[]));
+    let job = cluster.submit_graph(&parse_graph(&lines), Default::default()).await;
+    let gateway = open_gateway(&cluster);
+    let send = |route| start_request(&gateway, OPERATOR_TOKEN, route, Body::empty());
+    let responses = join_all(routes.iter().map(|route| send(route))).await;
+    let statuses = Vec::from_iter(responses.iter().map(Response::status));
+    assert_eq!(statuses, [StatusCode::TOO_MANY_REQUESTS; 3]);
+    cluster.wait_for_report(job).await;
+    sleep(Duration::from_secs(1)).await;
+    // Each needs more than the 2 MiB for reads.
+    for route in &routes {
+        assert_eq!(count_admitted_requests(&gateway, route, 4).await, 4, "{route}");
+    }
 }
