@@ -13,6 +13,3 @@ must be the template for that writer, and the earlier output for a reader. Both 
 | Withdraw a dropped template after a crash too | `multiprocessing.Pool` and notebooks kill processes that have succeeded. Queued writers would then fill the earlier store. |
 | Let the next reader or writer restore the backup | The same, at any later time. |
 | Keep the earlier chunks under the template's metadata | Readers would get earlier values under new labels. |
-
-A template of a new output, group or Zarr variable replaces nothing, so it has no backup and no record. After such a crash, `open_dataset` reads it as it reads one that was
-written on purpose, with missing values or a warning about absent chunks.

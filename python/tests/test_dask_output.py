@@ -513,6 +513,19 @@ def test_deferred_region_is_refused_after_a_write_to_its_part_of_a_shared_chunk(
     xr.testing.assert_equal(load_store(path), expected)
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="only the values are compared")
+def test_deferred_region_keeps_a_later_write_of_the_earlier_values_in_a_shared_chunk(
+    lazy: xr.Dataset, tmp_path: Path
+) -> None:
+    SERIES.chunk().to_zarr(path := tmp_path / "output")
+    mixed = (lazy + 1).assign(pr=SERIES.pr.chunk() + 1).isel(time=slice(1, 3))
+    write = mixed.to_zarr(path, region="auto", compute=False, safe_chunks=False)
+    SERIES.isel(time=slice(1, 3)).to_zarr(path, region="auto")
+    with contextlib.suppress(hashfold.ConcurrentWriteError):
+        write.compute()
+    xr.testing.assert_equal(load_store(path), SERIES)
+
+
 def test_second_computation_changes_nothing_during_the_commit_of_the_first(
     lazy: xr.Dataset, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -550,6 +563,18 @@ def test_repeated_last_task_does_not_deny_its_own_commit(
         task(inputs)
     assert not isinstance(failure.value, hashfold.ConcurrentWriteError)
     xr.testing.assert_equal(hashfold.open_dataset(path).compute(), SERIES + 1)
+
+
+@pytest.mark.xfail(raises=hashfold.HashfoldError, strict=True, reason="a commit leaves no record")
+@pytest.mark.parametrize("method", ["to_netcdf", "to_zarr"])
+def test_repeated_last_task_succeeds(lazy: xr.Dataset, tmp_path: Path, method: str) -> None:
+    mixed = create_mixed_dataset(lazy)
+    (write,) = dask.base.optimize(getattr(mixed, method)(tmp_path / "output", compute=False))
+    task = (graph := dict(write.dask))[write.key]
+    inputs = {key: dask.local.get_sync(graph, key) for key in task.dependencies}
+    task(inputs)
+    task(inputs)
+    xr.testing.assert_equal(hashfold.open_dataset(tmp_path / "output").compute(), SERIES + 1)
 
 
 @pytest.mark.parametrize("commit_index", [0, 1], ids=["withdrawal", "last task"])
@@ -940,6 +965,65 @@ def test_append_of_a_crashed_program_is_refused_until_it_is_filled(tmp_path: Pat
     expected = xr.concat([EARLIER, EARLIER + 1], "x")
     xr.testing.assert_equal(hashfold.open_dataset(path).compute(), expected)
     assert not list(tmp_path.glob(".hashfold-earlier-*"))
+
+
+@pytest.mark.parametrize("zarr_format", [2, 3])
+@pytest.mark.parametrize("chunk_length", [2, 3, 16])
+@pytest.mark.parametrize("remedy", ["fill", "move back"])
+def test_append_of_a_crashed_program_stays_unfilled_after_a_write_to_earlier_steps(
+    tmp_path: Path, zarr_format: Any, chunk_length: int, remedy: str
+) -> None:
+    encoding = {"pr": {"chunks": chunk_length}}
+    EARLIER.to_zarr(path := tmp_path / "output", encoding=encoding, zarr_format=zarr_format)
+    call = "data.to_zarr(path, append_dim='x', compute=False, safe_chunks=False)"
+    run_crashing_program(path, call, "kill_program()")
+    (EARLIER[["pr"]] + 2).to_zarr(path, region={"x": slice(4)})
+    with pytest.raises(hashfold.InvalidInputError, match="What it replaced is in"):
+        hashfold.open_dataset(path)
+    if remedy == "fill":
+        (EARLIER[["pr"]] + 1).to_zarr(path, region={"x": slice(4, 8)})
+        assert not list(tmp_path.glob(".hashfold-earlier-*"))
+    else:
+        [backup] = tmp_path.glob(".hashfold-earlier-*/0/new")
+        for file in [item for item in backup.rglob("*") if item.is_file()]:
+            file.replace(path / file.relative_to(backup))
+    expected = [3] * 4 + [2] * 4 * (remedy == "fill")
+    assert hashfold.open_dataset(path).pr.values.tolist() == expected
+
+
+NEW_OUTPUT_CALLS = {
+    "file": "data.to_netcdf(path",
+    "store": "data.to_zarr(path",
+    "variable": "data[['tas']].to_zarr(path); write = data[['pr']].to_zarr(path, mode='a'",
+}
+
+
+@pytest.mark.parametrize("kind", NEW_OUTPUT_CALLS)
+@pytest.mark.parametrize(
+    "ending", ["kill_watchdog(); kill_program()", "del write; import gc; gc.collect(); 1 // 0"]
+)
+def test_new_output_of_a_crashed_program_is_refused_until_it_is_filled(
+    tmp_path: Path, kind: str, ending: str
+) -> None:
+    path = tmp_path / "output"
+    run_crashing_program(path, f"write = {NEW_OUTPUT_CALLS[kind]}, compute=False)", ending)
+    write_output = xr.Dataset.to_netcdf if kind == "file" else xr.Dataset.to_zarr
+    for name in ("tas", "pr"):
+        with pytest.raises(hashfold.InvalidInputError, match="Repeat the write, or fill"):
+            hashfold.open_dataset(path)
+        write_output(EARLIER[[name]], path, mode="a")
+    xr.testing.assert_equal(hashfold.open_dataset(path).compute(), EARLIER)
+
+
+@pytest.mark.parametrize("kind", NEW_OUTPUT_CALLS)
+@pytest.mark.parametrize("ending", ["", "del write", "write.compute()"])
+def test_new_output_has_no_record_after_a_normal_exit(
+    tmp_path: Path, kind: str, ending: str
+) -> None:
+    path = tmp_path / "output"
+    run_crashing_program(path, f"write = {NEW_OUTPUT_CALLS[kind]}, compute=False)", ending)
+    assert not list(tmp_path.glob(".hashfold-earlier-*"))
+    assert (hashfold.open_dataset(path).tas == 2).all()
 
 
 @pytest.mark.parametrize(

@@ -12,19 +12,14 @@ from typing import Any
 
 import pandas as pd
 import xarray as xr
-from numpy.typing import NDArray
 from zarr.abc.store import Store
 
 from hashfold.arrays.output.groups import TIME_KEYS, open_zarr_group
 from hashfold.arrays.output.relabeling import list_label_names
-from hashfold.arrays.output.shared_chunks import Region, read_chunk_version
+from hashfold.arrays.output.shared_chunks import Region, encode_values, read_chunk_version
 from hashfold.errors import ConcurrentWriteError
 
 RECORD_NAME = "targets.json"
-
-
-def encode_values(values: NDArray[Any]) -> bytes:
-    return repr(values.tolist()).encode() if values.dtype.kind in "OT" else values.tobytes()
 
 
 def hash_labels(labels: xr.Variable) -> str | None:
@@ -120,7 +115,7 @@ class DeferredTargets:
 
     def _hash_partial_chunk(self, key: str, root: Path) -> str:
         region, selection = self._partial_chunks[key]
-        return hashlib.sha256(encode_values(region.read_values(key, selection, root))).hexdigest()
+        return region.hash_values(key, selection, root)
 
     def _read_record(self) -> Any:
         return json.loads(self._record_path.read_bytes())

@@ -30,13 +30,14 @@ from hashfold.arrays.output.netcdf_variables import hash_variables
 from hashfold.arrays.output.pending_templates import get_pending_templates
 from hashfold.arrays.output.retained_outputs import (
     RetainedOutput,
+    describe_appended_region,
     is_retained,
     read_inodes,
     read_stamps,
     release_backup,
     retain_backup,
 )
-from hashfold.arrays.output.shared_chunks import SharedChunk, record_commit
+from hashfold.arrays.output.shared_chunks import Region, SharedChunk, record_commit
 from hashfold.arrays.output.staging import (
     INTERNAL_PREFIXES,
     Identity,
@@ -213,12 +214,17 @@ class EarlierOutput:
     """Keeps the `changed_paths` of the output `root`, which a template is about to replace.
 
     Its callers hold the output's lock. With `unwritten_names`, which are those of a
-    `RetainedOutput`, the copy outlasts this process.
+    `RetainedOutput`, the copy outlasts a crash. With `has_values`, it also outlasts a normal exit.
     """
 
     def __init__(
-        self, root: Path, changed_paths: Collection[Path], unwritten_names: Collection[str]
+        self,
+        root: Path,
+        changed_paths: Collection[Path],
+        unwritten_names: Collection[str],
+        has_values: bool,
     ) -> None:
+        self._has_values = has_values
         self._root, self._unwritten_names = root, sorted(unwritten_names)
         self._pending_templates = get_pending_templates(os.getpid(), withdraw_recorded_templates)
         self._has_successor: bool = False
@@ -242,7 +248,10 @@ class EarlierOutput:
         self.shared_chunks: dict[str, SharedChunk] = {}
 
     def retain_copy(
-        self, template: Path, variable_paths: Collection[str] = ()
+        self,
+        template: Path,
+        variable_paths: Collection[str] = (),
+        appended_regions: Collection[Region] = (),
     ) -> contextlib.AbstractContextManager[None]:
         """Encloses the commit of `template`. `variable_paths` are a file's Dask variables."""
         if not (names := self._unwritten_names):
@@ -255,7 +264,12 @@ class EarlierOutput:
         # If h5py cannot read the template, only its stamp identifies it.
         with contextlib.suppress(OSError):
             hashes = hash_variables(template, variable_paths)
-        retained = RetainedOutput(self._copy, self._root, names, expected, inodes, hashes)
+        regions = {
+            item.path: describe_appended_region(self._root, item) for item in appended_regions
+        }
+        retained = RetainedOutput(
+            self._copy, self._root, names, expected, inodes, hashes, self._has_values, regions
+        )
         return retain_backup(retained, self._guard)
 
     def record_template(self, paths: Collection[Path]) -> None:

@@ -2,22 +2,27 @@
 
 Whether a program meant to compute its write cannot be told after its end, and other machines may
 be about to fill the template. So a crash that leaves the template also leaves this durable backup.
+A template that replaces no values has an empty one, whose record only shows the crash.
 """
 
 import contextlib
 import fcntl
+import functools
 import json
 import os
 import shutil
 import sys
 from collections.abc import Collection, Iterable, Iterator
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
+
+import zarr
 
 from hashfold import _native
 from hashfold.arrays.output.enclosing_store import find_group_format
 from hashfold.arrays.output.netcdf_variables import hash_variables
-from hashfold.arrays.output.staged_store import is_metadata
+from hashfold.arrays.output.shared_chunks import Region
+from hashfold.arrays.output.staged_store import is_metadata, is_under
 from hashfold.arrays.output.staging import list_file_statuses, lock_output
 from hashfold.arrays.output.watchdog import CRASH_MARKER_NAME, LOCK_NAME
 from hashfold.errors import HashfoldError, InvalidInputError
@@ -52,6 +57,35 @@ def omit_metadata(stamps: FileStamps) -> FileStamps:
     return {key: item for key, item in stamps.items() if not is_metadata(key)}
 
 
+def describe_appended_region(root: Path, region: Region) -> dict[str, Any]:
+    """Its limits, and the hashes of its values in the chunks that have earlier values too."""
+    selections = region.select_partial_chunks().items()
+    return {
+        "limits": [[axis.start, axis.stop] for axis in region.ranges],
+        "hashes": {key: region.hash_values(key, selection, root) for key, selection in selections},
+    }
+
+
+def is_region_unfilled(root: Path, path: str, record: Any, changed_keys: Collection[str]) -> bool:
+    """`record` is from `describe_appended_region`, for the array `path`."""
+    try:
+        array = zarr.open_array(root / path, mode="r")
+    except (FileNotFoundError, ValueError):
+        return False
+    ranges = tuple(range(*limits) for limits in record["limits"])
+    # The earlier metadata is back.
+    if any(axis.stop > length for axis, length in zip(ranges, array.shape, strict=False)):
+        return False
+    region = Region(path, array.metadata, array.shards or array.chunks, ranges)
+    selections = region.select_partial_chunks()
+    return all(
+        key in selections
+        and region.hash_values(key, selections[key], root) == record["hashes"].get(key)
+        for key in region.list_chunk_keys()
+        if key in changed_keys
+    )
+
+
 class RetainedOutput(NamedTuple):
     backup: Path
     root: Path
@@ -62,6 +96,10 @@ class RetainedOutput(NamedTuple):
     inodes: dict[str, int]
     # Of a NetCDF template's Dask variables, by their paths in the file.
     variable_hashes: dict[str, str] = {}  # noqa: RUF012 (it is never changed)
+    # `False` if the template neither replaces nor extends values. The backup then has none.
+    has_earlier_values: bool = True
+    # From `describe_appended_region`, by the paths of the arrays that the template extends.
+    appended_regions: dict[str, Any] = {}  # noqa: RUF012
 
     def save_record(self) -> None:
         root = os.path.relpath(self.root, self.backup)
@@ -72,10 +110,17 @@ class RetainedOutput(NamedTuple):
             return True
         if self.variable_hashes:
             # With `mode="a"`, the earlier output may have the same hashes, and may be back.
-            return read_stamps(self.backup, [""]) not in ({}, stamps) and self._has_same_variables()
+            is_restored = self.has_earlier_values and read_stamps(self.backup, [""]) in ({}, stamps)
+            return not is_restored and self._has_same_variables()
         # New metadata fills nothing, unless it belongs to a new array of fill values.
-        has_same_chunks = bool(self.inodes) and omit_metadata(stamps) == omit_metadata(self.stamps)
-        return has_same_chunks and read_inodes(self.root, self.unwritten_names) == self.inodes
+        if not self.inodes or read_inodes(self.root, self.unwritten_names) != self.inodes:
+            return False
+        keys = omit_metadata(stamps | self.stamps)
+        changed_keys = {key for key in keys if stamps.get(key) != self.stamps.get(key)}
+        return all(is_under(key, self.appended_regions) for key in changed_keys) and all(
+            is_region_unfilled(self.root, path, record, changed_keys)
+            for path, record in self.appended_regions.items()
+        )
 
     def _has_same_variables(self) -> bool:
         try:
@@ -104,10 +149,13 @@ class RetainedOutput(NamedTuple):
         return True
 
     def describe_choices(self) -> str:
-        return (
-            f"What it replaced is in {self.backup}. Repeat the write, fill the template, or move "
-            f"those files back. To keep the template as it is, delete {self.backup.parents[1]}"
-        )
+        choices = "Repeat the write, or fill the template"
+        if self.has_earlier_values:
+            choices = (
+                f"What it replaced is in {self.backup}. Repeat the write, fill the template, or "
+                "move those files back"
+            )
+        return f"{choices}. To keep the template as it is, delete {self.backup.parents[1]}"
 
 
 def read_record(backup: Path) -> RetainedOutput | None:
@@ -118,14 +166,31 @@ def read_record(backup: Path) -> RetainedOutput | None:
     return RetainedOutput(backup, Path(os.path.normpath(backup / root)), *fields)
 
 
-def list_retained_outputs(directories: Iterable[str | Path]) -> Iterator[RetainedOutput]:
-    for directory in directories:
+@functools.lru_cache(1 << 16)
+def read_root(directory: str, name: str) -> Path:
+    """Of the backup directory `name`. It raises without a record, so that is not cached."""
+    if (retained := read_record(Path(directory, name, BACKUP_NAME))) is None:
+        raise FileNotFoundError(name)
+    return retained.root
+
+
+def list_retained_outputs(
+    directories: Iterable[str | Path], roots: Collection[Path] | None = None
+) -> Iterator[RetainedOutput]:
+    """With `roots`, it reads no other record twice, since many writes may share a directory."""
+    for directory in map(os.path.realpath, directories):
         try:
             names = [name for name in os.listdir(directory) if name.startswith(BACKUP_PREFIX)]
         except OSError:
             continue
-        backups = (Path(directory).resolve() / name / BACKUP_NAME for name in names)
-        yield from filter(None, map(read_record, backups))
+        for name in names:
+            try:
+                if roots is not None and read_root(directory, name) not in roots:
+                    continue
+            except FileNotFoundError:
+                continue
+            if retained := read_record(Path(directory, name, BACKUP_NAME)):
+                yield retained
 
 
 def release_backup(backup: Path) -> None:
@@ -134,7 +199,7 @@ def release_backup(backup: Path) -> None:
 
 
 def is_retained(backup: Path) -> bool:
-    return backup.with_name(RECORD_NAME).exists()
+    return os.path.exists(f"{os.path.dirname(backup)}/{RECORD_NAME}")
 
 
 @contextlib.contextmanager
@@ -162,9 +227,9 @@ def record_written_variables(roots: Collection[Path], names: Collection[str] | N
 
     That fills a template even if its bytes stay equal. Call it under the lock of that commit.
     """
-    for item in list_retained_outputs({root.parent for root in roots}):
+    for item in list_retained_outputs({root.parent for root in roots}, {*roots}):
         tracked_names = item.variable_hashes.keys()
-        if item.root in roots and (tracked_names if names is None else tracked_names & names):
+        if tracked_names if names is None else tracked_names & names:
             # The backup may be another user's, which must not fail the write.
             with contextlib.suppress(OSError, HashfoldError):
                 item._replace(variable_hashes={}).save_record()
@@ -182,12 +247,12 @@ def select_obsolete_backups(outputs: Collection[RetainedOutput]) -> list[Retaine
 def remove_obsolete_backups(roots: Collection[Path]) -> None:
     """Call it before a template of `roots` or after another write, and without their locks."""
     directories = {*roots, *(root.parent for root in roots)}
-    for root in {item.root for item in list_retained_outputs(directories)}.intersection(roots):
+    for root in {item.root for item in list_retained_outputs(directories, {*roots})}:
         # The backup may be another user's, which must not fail the write.
         with contextlib.suppress(OSError):
             with lock_output(root):
-                found = list_retained_outputs([root.parent, root])
-                outputs = select_obsolete_backups([item for item in found if item.root == root])
+                found = list_retained_outputs([root.parent, root], {root})
+                outputs = select_obsolete_backups([*found])
                 for item in outputs:
                     release_backup(item.backup)
             for item in outputs:
@@ -198,6 +263,10 @@ def report_own_backups(is_normal_exit: bool) -> None:
     """Call it when this process ends, after any withdrawal of its templates."""
     backups = [path for path, (_, owner_id) in _own_backups.items() if owner_id == os.getpid()]
     for retained in filter(None, map(read_record, backups)):
+        if is_normal_exit and not retained.has_earlier_values:
+            release_backup(retained.backup)
+            del _own_backups[retained.backup]
+            continue
         if is_normal_exit:
             retained.backup.with_name(EXIT_MARKER_NAME).touch()
         if retained.is_template_unfilled():

@@ -1,5 +1,6 @@
 """Withdraws and commits one region's part of a chunk, in which other regions have values too."""
 
+import hashlib
 import itertools
 import weakref
 from collections.abc import Iterable, Iterator, Mapping
@@ -14,6 +15,10 @@ from zarr.storage import MemoryStore, StorePath
 from hashfold.arrays.output.staged_store import create_buffer, list_prefixes
 
 Selection = tuple[slice, ...]
+
+
+def encode_values(values: NDArray[Any]) -> bytes:
+    return repr(values.tolist()).encode() if values.dtype.kind in "OT" else values.tobytes()
 
 
 class Region(NamedTuple):
@@ -68,8 +73,9 @@ class Region(NamedTuple):
         location = StorePath(MemoryStore(store), self.path)
         return zarr.Array(zarr.AsyncArray(self.metadata, location, config)), store
 
-    def read_values(self, key: str, selection: Selection, root: Path) -> NDArray[Any]:
-        return np.asarray(self._load_chunk(key, root)[0][selection])
+    def hash_values(self, key: str, selection: Selection, root: Path) -> str:
+        values = np.asarray(self._load_chunk(key, root)[0][selection])
+        return hashlib.sha256(encode_values(values)).hexdigest()
 
     def merge_chunk(self, key: str, base: Path, own: Path, current: Path) -> bool:
         """Gives the chunk `key` in the directory `own` the `current` values outside this region.

@@ -258,16 +258,19 @@ class StagedDirectory(StagedStore):
             is_metadata(name) for path in paths for name, _ in list_file_statuses(str(path))
         )
         # An append may replace only the shapes, and then extends the earlier values by fill values.
-        is_append = not is_region and any(
-            not is_under(path, replaced_keys) for path in self.dask_paths - self.overwritten_paths
-        )
-        unwritten_names = self.dask_paths if replaces_values or is_append else ()
-        earlier = EarlierOutput(self._root, paths, unwritten_names)
+        unwritten_names = set() if is_region else self.dask_paths
+        appended_regions = [
+            self.regions[path]
+            for path in unwritten_names - self.overwritten_paths
+            if not is_under(path, replaced_keys)
+        ]
+        has_values = replaces_values or bool(appended_regions)
+        earlier = EarlierOutput(self._root, paths, unwritten_names, has_values)
         source = self._staged.root
         copy, guard = _native.create_staging_directory(self._root)
         with contextlib.closing(guard):
             _native.link_tree(source, copy)
-            with earlier.retain_copy(copy):
+            with earlier.retain_copy(copy, appended_regions=appended_regions):
                 self._commit_directory(copy).close()
         for key in [key for key in self._staged_keys if is_region and is_metadata(key)]:
             (source / key).unlink()

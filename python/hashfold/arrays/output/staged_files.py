@@ -148,8 +148,8 @@ class DeferredFile:
             self.writes = write_file(self.staged_path)
             # A file that is overwritten in place has no earlier inode to return to.
             if not keeps_inode:
-                unwritten_names = [""] if path.exists() and path.stat().st_size else []
-                self._earlier = deferred_writes.EarlierOutput(path, [path], unwritten_names)
+                has_values = path.exists() and path.stat().st_size > 0
+                self._earlier = deferred_writes.EarlierOutput(path, [path], [""], has_values)
             self._commit_copy(identities)
             if self._earlier is not None:
                 self._earlier.record_template([path])
