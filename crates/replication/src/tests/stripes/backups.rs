@@ -1,6 +1,7 @@
 //! Drains during a rolling backup.
 
 use super::*;
+use crate::tests::collection::TombstoneLog;
 use hashfold_model::MemberRole;
 use hashfold_store::DiskSnapshot;
 use std::ops::Range;
@@ -118,19 +119,24 @@ async fn a_rolling_restart_and_a_stop_check_each_expire_after_a_week() {
     assert!(is_node_1_copied(&cluster).await);
 }
 
-#[tokio::test(start_paused = true)]
-async fn substitutes_keep_their_replicas_for_a_rolling_backup_until_they_lack_space() {
-    let mut cluster = start_cluster(6);
+/// Counts the `blobs` that have a replica on one of `nodes`.
+fn count_stored_blobs(
+    cluster: &TestCluster,
+    blobs: &[(Object, Position)],
+    nodes: Range<NodeIndex>,
+) -> usize {
+    let is_stored =
+        |hash: &&Hash| nodes.clone().any(|n| cluster.get_node(n).store.is_durable(hash));
+    list_hashes(blobs).iter().filter(is_stored).count()
+}
+
+/// Uploads blobs while nodes 0 to 2 of six are full, and frees each of those disks after its copy.
+async fn retire_replicas_on_substitutes(cluster: &mut TestCluster) -> Vec<(Object, Position)> {
     let blobs = create_placed_blobs(0..200);
     (0..3).for_each(|node| cluster.get_node(node).disk.set_capacity(Some(0)));
     cluster.get_replication(3).store_placed_objects(TENANT, blobs.clone()).await.unwrap();
-    let count_replicas = |cluster: &TestCluster, nodes: Range<NodeIndex>| {
-        let is_stored =
-            |hash: &&Hash| nodes.clone().any(|n| cluster.get_node(n).store.is_durable(hash));
-        list_hashes(&blobs).iter().filter(is_stored).count()
-    };
     // The copies of nodes 0 to 2 have no blob.
-    assert_eq!(count_replicas(&cluster, 0..3), 0);
+    assert_eq!(count_stored_blobs(cluster, &blobs, 0..3), 0);
     for node in 0..3 {
         let time_ms = cluster.read_clock_ms();
         join_all(cluster.nodes.iter().map(|n| n.replication.record_stop_check(time_ms))).await;
@@ -139,7 +145,36 @@ async fn substitutes_keep_their_replicas_for_a_rolling_backup_until_they_lack_sp
         sleep(3 * GRACE_PERIOD).await;
     }
     cluster.check_stop().await;
-    assert_eq!(count_replicas(&cluster, 3..6), blobs.len());
+    blobs
+}
+
+#[tokio::test(start_paused = true)]
+async fn substitutes_collect_the_retired_replicas_of_deleted_objects() {
+    let log = Arc::new(TombstoneLog::default());
+    let options = ReplicationOptions { tombstones: Some(log.clone()), ..create_options().0 };
+    let mut cluster = TestCluster::start_with_options(6, options);
+    let blobs = retire_replicas_on_substitutes(&mut cluster).await;
+    let (deleted_blobs, kept_blobs) = blobs.split_at(100);
+    assert!(!deleted_blobs.iter().all(|blob| cluster.is_object_placed(blob)));
+
+    let hashes = list_hashes(deleted_blobs);
+    log.add_tombstones(TENANT, &hashes);
+    // A deletion reaches only the nodes that have an active replica.
+    join_all(cluster.nodes.iter().map(|node| {
+        let is_active = |hash: &Hash| node.replication.state.has_active_replica(hash);
+        node.replication.collect_objects(hashes.iter().copied().filter(is_active).collect())
+    }))
+    .await;
+    sleep(Duration::from_secs(120)).await;
+    assert_eq!(count_stored_blobs(&cluster, deleted_blobs, 0..6), 0);
+    assert_eq!(count_stored_blobs(&cluster, kept_blobs, 3..6), kept_blobs.len());
+}
+
+#[tokio::test(start_paused = true)]
+async fn substitutes_keep_their_replicas_for_a_rolling_backup_until_they_lack_space() {
+    let mut cluster = start_cluster(6);
+    let blobs = retire_replicas_on_substitutes(&mut cluster).await;
+    assert_eq!(count_stored_blobs(&cluster, &blobs, 3..6), blobs.len());
 
     let are_placed = |c: &TestCluster| blobs.iter().all(|blob| c.is_object_placed(blob));
     assert!(!are_placed(&cluster));
