@@ -209,6 +209,8 @@ impl CompilerProcess {
 fn run_with_own_descriptors<T: Send>(run: impl FnOnce() -> io::Result<T> + Send) -> io::Result<T> {
     std::thread::scope(|scope| {
         let thread = std::thread::Builder::new().spawn_scoped(scope, || {
+            // A signal handler on this thread would lack the descriptor by which it wakes the runtime.
+            set_external_signals_blocked(true);
             // It fails before Linux 5.9, where the thread then shares the descriptors.
             // SAFETY: the call closes only this thread's copies, and `run` uses none of them.
             #[cfg(target_os = "linux")]
@@ -219,6 +221,20 @@ fn run_with_own_descriptors<T: Send>(run: impl FnOnce() -> io::Result<T> + Send)
         })?;
         thread.join().expect("starting a process does not panic")
     })
+}
+
+/// Applies to the calling thread, and to the threads and processes that it starts later.
+fn set_external_signals_blocked(is_blocked: bool) {
+    let operation = if is_blocked { libc::SIG_BLOCK } else { libc::SIG_UNBLOCK };
+    // SAFETY: all zeros are a valid `sigset_t`, and the calls access only `signals`.
+    unsafe {
+        let mut signals: libc::sigset_t = std::mem::zeroed();
+        libc::sigfillset(&mut signals);
+        for signal in CRASH_SIGNALS {
+            libc::sigdelset(&mut signals, signal);
+        }
+        libc::pthread_sigmask(operation, &signals, std::ptr::null_mut());
+    }
 }
 
 /// Returns the encoded result, and signals `heartbeats` whenever the child writes.
@@ -270,6 +286,7 @@ fn read_other_threads_time() -> Duration {
 
 /// The child's main function. The process must exit when it returns, which ends the compiler.
 pub fn serve_compilation() -> io::Result<()> {
+    set_external_signals_blocked(false);
     // If the machine runs out of memory first, Linux should kill this process and not the node.
     let _ = std::fs::write("/proc/self/oom_score_adj", "1000");
     let request: Request = {

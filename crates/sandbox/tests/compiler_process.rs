@@ -66,3 +66,24 @@ fn process_never_has_its_parents_descriptors() {
     });
     assert!(matches!(&abort, Abort::CompilerFailure(text) if text.contains("SIGABRT")), "{abort}");
 }
+
+/// The thread that starts the process lacks the descriptor to which a node's handler writes.
+#[test]
+fn signal_handler_never_runs_on_the_thread_that_starts_the_process() {
+    use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+    static SIGNAL_COUNT: AtomicUsize = AtomicUsize::new(0);
+    extern "C" fn count_signal(_: libc::c_int) {
+        SIGNAL_COUNT.fetch_add(1, SeqCst);
+    }
+    // SAFETY: the handler is async-signal-safe.
+    unsafe { libc::signal(libc::SIGTERM, count_signal as *const () as libc::sighandler_t) };
+    execute_with_compiler(|| {
+        // SAFETY: the call accesses no memory.
+        unsafe { libc::raise(libc::SIGTERM) };
+        create_signaled_command("ABRT")
+    });
+    assert_eq!(SIGNAL_COUNT.load(SeqCst), 0);
+    // SAFETY: the call accesses no memory.
+    unsafe { libc::raise(libc::SIGTERM) };
+    assert_eq!(SIGNAL_COUNT.load(SeqCst), 1, "the caller's thread still handles signals");
+}
