@@ -21,10 +21,11 @@ Otherwise it does so only for as long as a peer does, so a restart of all nodes 
 ## Cost
 
 Each `ok-to-stop` renames a file and syncs a directory on every node. A start with a marker sends up to 16 small requests.
-If all nodes restart during the very first copy of a backup, no peer confirms that copy. So beside a holder that counts as copied, every holder that
-started with a marker in the last week does too. Until then, a drop may leave the backup without that one node's replica or shard of an object.
+If all nodes restart during the very first copy of a backup, no peer confirms that copy. Until another holder counts as copied,
+a drop may leave the backup without that one node's replica or shard of an object.
 
 ## Test
 
 `a_conversion_frees_space_after_a_restart_of_all_nodes_without_a_rolling_restart` and the tests `a_rolling_backup_has_*` in
 `crates/replication/src/tests/stripes/conversion.rs`, and `a_rolling_restart_and_a_stop_check_each_expire_after_a_week` in `backups.rs` beside it.
+With every restart counted as a rolling one, the first failed: the replicas stayed.

@@ -42,7 +42,7 @@ impl State {
 
     /// Whether the data that this node has handed off to `holders` must stay on its disk.
     pub async fn must_retire_data(&self, holders: &[NodeIndex]) -> bool {
-        self.is_draining() && self.may_backup_need_parts(holders, holders.len()).await
+        self.is_draining() && self.may_backup_need_parts(holders).await
     }
 
     /// Whether this node has a replica of `hash` that is not retired.
@@ -85,16 +85,16 @@ impl State {
     }
 
     /// Like [`Self::release_replicas`], for the hashes that each list of holders has confirmed. A node that
-    /// does not drain retires a replica only if none of its holders is known to be uncopied.
+    /// does not drain retires a replica only if one of its own holders may have been copied.
     pub async fn release_replica_groups(
         self: &Arc<Self>,
         groups: BTreeMap<NodeList, Vec<Hash>>,
     ) -> hashfold_store::Result<()> {
         let holders = Vec::from_iter(BTreeSet::from_iter(groups.keys().flatten().copied()));
         let may_retire = !self.is_draining() && self.stop_check_marker.may_backup_be_running();
-        let checks = groups.keys().map(|holders| async move {
-            may_retire && self.may_backup_need_parts(holders, 1).await
-        });
+        let checks = groups
+            .keys()
+            .map(|holders| async move { may_retire && self.may_backup_need_parts(holders).await });
         let are_needed = join_all(Vec::from_iter(checks)).await;
         let (mut retired_hashes, mut other_hashes) = (Vec::new(), Vec::new());
         for (hashes, is_needed) in groups.into_values().zip(are_needed) {

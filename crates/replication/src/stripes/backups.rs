@@ -36,13 +36,11 @@ declare_rpcs! {
 #[derive(Serialize, Deserialize)]
 struct GetCopyStatus;
 
-#[derive(PartialEq, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 enum CopyStatus {
-    /// The process has run for longer than a backup takes.
+    /// The process has run for longer than a backup takes, or no peer has confirmed a rolling restart.
     NotCopied,
     StartedWithoutMarker,
-    /// No peer has confirmed a rolling restart.
-    StartedWithMarker,
     MayBeCopied,
 }
 
@@ -153,9 +151,8 @@ pub fn register_handlers(state: &Arc<State>) {
         let is_recent = local.read_clock_ms() < local.start_time_ms + MAX_BACKUP_DURATION_MS;
         Some(match local.initial_marker {
             _ if local.may_be_copied() => CopyStatus::MayBeCopied,
-            _ if !is_recent => CopyStatus::NotCopied,
-            None => CopyStatus::StartedWithoutMarker,
-            Some(_) => CopyStatus::StartedWithMarker,
+            None if is_recent => CopyStatus::StartedWithoutMarker,
+            _ => CopyStatus::NotCopied,
         })
     });
     state.serve(|state, _, GetCopyDuration { check_time_ms }| async move {
@@ -223,35 +220,21 @@ impl State {
         self.store.has_space_for(self.store.get_usage().durable_bytes / HEADROOM_DIVISOR)
     }
 
-    /// Whether fewer than `required_count` of `holders` are known not to have been copied before this node.
-    pub async fn may_backup_need_parts(
-        &self,
-        holders: &[NodeIndex],
-        required_count: usize,
-    ) -> bool {
+    /// Whether one of `holders` may have been copied before this node, and so without its part. A backup
+    /// needs every part, since a restore may lack some directories.
+    pub async fn may_backup_need_parts(&self, holders: &[NodeIndex]) -> bool {
         if !self.is_voter() || !self.has_space_for_surplus_parts() {
             return false;
         }
         let may_be_running = self.stop_check_marker.may_backup_be_running();
-        let query_holder = async |node: NodeIndex| match self.call(node, GetCopyStatus, 0).await {
-            Some(CopyStatus::StartedWithoutMarker)
-                if may_be_running && self.get_incarnation(node) > 0 =>
-            {
-                CopyStatus::MayBeCopied
+        let may_be_copied = async |node: NodeIndex| match self.call(node, GetCopyStatus, 0).await {
+            Some(CopyStatus::NotCopied) => false,
+            Some(CopyStatus::StartedWithoutMarker) => {
+                may_be_running && self.get_incarnation(node) > 0
             }
-            Some(status) => status,
-            None if may_be_running => CopyStatus::MayBeCopied,
-            None => CopyStatus::NotCopied,
+            Some(CopyStatus::MayBeCopied) => true,
+            None => may_be_running,
         };
-        let statuses = join_all(Vec::from_iter(holders.iter().copied().map(query_holder))).await;
-        // If all nodes restarted during a backup's first copy, no peer has confirmed that copy. The
-        // backup tolerates its lack of a part only while no other holder is copied.
-        let has_copied_holder = statuses.contains(&CopyStatus::MayBeCopied);
-        let uncopied_statuses = statuses.iter().filter(|status| match status {
-            CopyStatus::NotCopied | CopyStatus::StartedWithoutMarker => true,
-            CopyStatus::StartedWithMarker => !has_copied_holder,
-            CopyStatus::MayBeCopied => false,
-        });
-        uncopied_statuses.count() < required_count
+        join_all(Vec::from_iter(holders.iter().copied().map(may_be_copied))).await.contains(&true)
     }
 }

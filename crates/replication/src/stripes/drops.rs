@@ -67,8 +67,7 @@ impl State {
         if shards.is_empty() && !has_replica {
             return Ok(());
         }
-        let data_count = location.stripe.code.data_count.into();
-        if !self.is_draining() && self.may_backup_need_parts(&location.holders, data_count).await {
+        if !self.is_draining() && self.may_backup_need_parts(&location.holders).await {
             return Err(Deferred);
         }
         let (marks, _replica_mark) =
@@ -103,7 +102,7 @@ impl State {
         if shards.is_empty() {
             return Ok(());
         }
-        if !self.is_draining() && self.may_backup_need_parts(&holders, 1).await {
+        if !self.is_draining() && self.may_backup_need_parts(&holders).await {
             return Err(Deferred);
         }
         let marks = ShardMarks::new(self, &shards);

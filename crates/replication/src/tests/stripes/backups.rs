@@ -99,7 +99,7 @@ async fn a_rolling_restart_and_a_stop_check_each_expire_after_a_week() {
     const DAY: Duration = Duration::from_secs(24 * 3600);
     let is_node_1_copied = async |cluster: &TestCluster| {
         sleep(Duration::from_secs(10)).await;
-        cluster.get_replication(0).state.may_backup_need_parts(&[1], 1).await
+        cluster.get_replication(0).state.may_backup_need_parts(&[1]).await
     };
     let mut cluster = start_cluster(5);
     cluster.back_up_node(2).await;
@@ -174,16 +174,21 @@ async fn substitutes_collect_the_retired_replicas_of_deleted_objects() {
 async fn substitutes_keep_their_replicas_for_a_rolling_backup_until_they_lack_space() {
     let mut cluster = start_cluster(6);
     let blobs = retire_replicas_on_substitutes(&mut cluster).await;
-    assert_eq!(count_stored_blobs(&cluster, &blobs, 3..6), blobs.len());
+    for node in 3..6 {
+        assert_eq!(count_stored_blobs(&cluster, &blobs, node..node + 1), blobs.len(), "{node}");
+    }
 
     let are_placed = |c: &TestCluster| blobs.iter().all(|blob| c.is_object_placed(blob));
     assert!(!are_placed(&cluster));
-    for node in 3..6 {
-        // Only the reserve is left.
-        let disk = &cluster.get_node(node).disk;
-        disk.set_capacity(Some(disk.get_used_bytes() * 16 / 15));
-    }
-    cluster.wait_until("the substitutes have dropped their replicas", are_placed).await;
+    // Only the reserve is left, even after a drop, since a node that has space keeps the rest.
+    // Nodes 0 and 1 have been substitutes for the disks that were freed after theirs.
+    let fill_disks_and_check = |cluster: &TestCluster| {
+        for TestNode { disk, .. } in &cluster.nodes {
+            disk.set_capacity(Some(disk.get_used_bytes() * 16 / 15));
+        }
+        are_placed(cluster)
+    };
+    cluster.wait_until("the substitutes have dropped their replicas", fill_disks_and_check).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -114,6 +114,32 @@ async fn a_rolling_backup_has_the_blobs_that_are_converted_during_it() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_rolling_backup_has_every_part_of_the_blobs_that_are_converted_after_two_copies() {
+    use Layout::{Replicas, Stripes};
+    for (first_layout, second_layout) in [(Replicas, Stripes), (Stripes, Replicas)] {
+        let (options, policy) = create_options();
+        let mut cluster = TestCluster::start_with_options(17, options);
+        policy.lock().uploads = first_layout;
+        let (blobs, mut snapshots) = (cluster.upload_scattered_blobs(30).await, Vec::new());
+        for node in 0..17 {
+            if node == 2 {
+                policy.lock().uploads = second_layout;
+                policy.lock().converts_existing = true;
+                sleep(3 * GRACE_PERIOD).await;
+            }
+            snapshots.push(cluster.back_up_node(node).await);
+        }
+        cluster.restore_snapshots(&snapshots);
+        for (blob, _) in &blobs {
+            let mut shards = cluster.list_shards(&blob.handle().hash);
+            shards.dedup_by_key(|(index, _)| *index);
+            let counts = (shards.len(), cluster.list_object_holders(&blob.handle().hash).len());
+            assert!(counts.0 == 16 || counts.1 >= 3, "shards and replicas: {counts:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_rolling_backup_has_the_blobs_of_nodes_that_restart_before_their_copy() {
     check_rolling_backup(async |cluster| {
         for node in 8..17 {
