@@ -14,3 +14,4 @@ Summaries say which of their keys are objects.
 absence would upload the objects again and misreport lost ones. So a backup of more than about 20 million objects can still exhaust the reserve of a full disk.
 
 **Test.** `a_full_disk_stores_object_hashes_but_no_further_record_digests` in `crates/backup/src/session/catalog.rs`.
+Without the check of free space, it failed: the catalog kept the digests.

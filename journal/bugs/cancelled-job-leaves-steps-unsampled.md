@@ -28,6 +28,7 @@ The script then passed all 150 attempts.
 
 `execution_is_charged_only_once_it_can_be_sampled` in `crates/scheduler/src/progress/tests/claims.rs`, and
 `steps_that_a_cancelled_job_reported_before_their_inputs_are_sampled` in `crates/node/tests/cluster/sampled_checks.rs`.
+With each report charged at once, the second failed: 367 of 400 steps were checked.
 
 ## Cost
 

@@ -9,5 +9,6 @@
 **Fix.** A worker also remembers the output's computation hash, which a job claims for every settled step.
 
 **Test.** `cancelled_job_keeps_a_finished_selection` in `crates/node/tests/cluster/cancelled_jobs.rs`.
+Without the computation hash, it failed: the selection was unreadable after the cancellation.
 
 **Cost.** 32 more bytes for each small output of a running job, and a second record to read after a cancellation.

@@ -12,3 +12,4 @@ and removed it after the writer had locked a new file.
 **Cost.** One system call for each staging directory of another writer.
 
 **Test.** `a_directory_whose_writer_has_yet_to_create_its_lock_is_never_locked_by_another` in `crates/client/src/commit/locks.rs`.
+Without the removal, it failed: the second process locked the directory.

@@ -9,6 +9,7 @@
 **Fix.** The request reserves 1,328 bytes for each step of the ancestry in the memory for reads, before its evaluation starts.
 
 **Test.** `concurrent_verifications_of_large_ancestries_are_limited` in `crates/node/tests/cluster/limits/requests.rs`.
+Without the reservation, it failed: all eight verifications were admitted.
 
 **Cost.** A verification that does not fit waits for 10 s, and then gets status 429. A very large one can keep its tenant's other large reads waiting.
 Like every read below 1 MiB, an ancestry of fewer than 790 steps is not counted.

@@ -26,6 +26,7 @@ table also goes unnoticed, unless the control log is old too.
 ## Test
 
 `an_old_copy_of_the_log_counts_as_data_loss` in `crates/store/tests/table.rs`.
+With the marker ignored, it failed: the table reported no loss.
 
 ## Cost
 

@@ -10,6 +10,7 @@
 steps like shared ones (`FreeSteps`). An awaited one is free together with the steps that only it demands.
 
 **Test.** `returned_output_stays_free_after_the_share_has_ended` in `crates/node/tests/cluster/shares.rs`.
+With the publications ignored, it failed: the job paid for three executions instead of one.
 
 **Cost.** Two reads of the coordinator's local table for each such step. A recipient's job that has a returned step as a thunk is not
 partitioned. Other tenants' jobs are unchanged.

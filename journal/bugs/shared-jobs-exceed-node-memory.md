@@ -10,6 +10,7 @@
 takes an eighth of the memory for graphs, and keeps the jobs that fit first.
 
 **Test.** `shared_jobs_that_exceed_their_cache_stay_readable_and_free` in `crates/node/tests/cluster/shares.rs`.
+Without the eviction, it failed: the cache took 2.7 MB of its 1 MiB. The test does not measure what one request holds.
 
 **Cost.** Each miss decodes the jobs that do not fit again, and each of the recipient's submissions does so three or four times. An index on disk would avoid that.
 With those 100 jobs on a loaded machine, a download of an unknown hash took 23 to 25 s instead of 8 to 9 s.

@@ -12,3 +12,4 @@
 **Cost.** None.
 
 **Test.** `the_copies_on_substitutes_whose_handoffs_overlap_are_not_misplaced` in `crates/replication/src/tests/intact_copies.rs`.
+Without the fix, it failed: a node counted the object as misplaced.

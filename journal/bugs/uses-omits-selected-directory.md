@@ -9,5 +9,6 @@
 **Fix.** It is also dependent if the object is a tree on its path, or on that of the selection that it selects from. `sources` still lists only the entry.
 
 **Test.** `uses_lists_the_selections_through_a_directory` in `crates/hashfold/tests/auditing.rs`.
+With the trees on the path ignored, it failed: the root had no uses.
 
 **Cost.** `uses` follows each selection's path twice.
