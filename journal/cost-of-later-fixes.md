@@ -1,6 +1,23 @@
 # What the fixes since 84dff27 cost
 
-On the same 240 machines, the nightly graph is about twice as fast as on 84dff27, and its upload took 10% longer. With nodes down, it is slower than the last measurement on 499 machines.
+On one machine, no case is slower than on 84dff27 beyond the noise. On the same 240 machines, the nightly graph is about twice as fast as on 84dff27, and its upload took 10% longer. With nodes down, it is slower than the last measurement on 499 machines.
+
+## One machine
+
+An idle machine with 32 AMD EPYC vCPUs alternated default release builds, by [the earlier method](cost-of-fixes.md#method), with `--data-size 2GB` and the seeds 9101 to 9105.
+Every output was correct. Each cell has the median of five runs, and their range. 2f4fc2c1 has the speed work as well as the fixes, so this shows their sum. The few fixes after it were not timed.
+
+| case | 84dff27 | 2f4fc2c1 |
+| --- | --- | --- |
+| `audit` of 200,000 steps, first run, s | 2.37 (2.11 to 2.41) | 2.09 (1.99 to 2.18) |
+| The unchanged graph, s | 0.13 (0.12 to 0.13) | 0.08 (0.07 to 0.09) |
+| The next night, s | 0.27 (0.26 to 0.30) | 0.24 (0.23 to 0.26) |
+| The upload of 2 GB, s | 4.34 (4.21 to 4.66) | 4.32 (4.22 to 4.50) |
+| The next night's upload, s | 0.136 (0.129 to 0.137) | 0.136 (0.130 to 0.143) |
+| A one-step job, p50, ms | 7.2 (6.8 to 7.2) | 6.4 (5.8 to 6.9) |
+| The same, p99, ms | 11.4 (8.9 to 13.5) | 9.6 (9.2 to 10.1) |
+
+84dff27 took 1.7 to 1.8 s for the first run [on another day's machine](where-the-time-goes.md#one-machine), so only figures of one table compare.
 
 ## Questions for many machines
 
