@@ -60,21 +60,38 @@ async fn cancelled_partitioned_job_pays_for_each_readable_output() {
 async fn cancelled_job_keeps_a_finished_selection() {
     for configure in [partition_every_job as fn(&mut _), |_| {}] {
         let (mut cluster, engines) = start_faulty_cluster(configure).await;
+        let (mut reference, _) = start_faulty_cluster(|_| {}).await;
         set_refusal(&engines, |request| request.application.args[0] == "sum");
-        let graph = parse_graph(&[
-            cluster.upload_module("toolbox").await,
-            create_step("unfinished", "toolbox", "sum", &[]),
+        let mut lines = Vec::new();
+        for name in ["toolbox", "recursion"] {
+            reference.upload_module(name).await;
+            lines.push(cluster.upload_module(name).await);
+        }
+        lines.extend([
             create_step("source", "toolbox", "echo 0123456789", &[]),
             json!({"name": "selection", "select": "source", "offset": 2, "length": 5}),
+            // It tail-calls a collection, which is free like a selection.
+            create_step("tree", "recursion", "collect 4", &[]),
         ]);
+        let expected = reference.run_checked(&lines).await;
+        let hashes = expected.outputs.iter().map(|answer| answer.get_result().unwrap().hash);
+        let hashes: [_; 2] = Vec::from_iter(hashes).try_into().unwrap();
+        let unfinished = create_step("unfinished", "toolbox", "sum", &[]);
+        let graph = parse_graph(&[&lines[..], &[unfinished]].concat());
         let job = cluster.submit_graph(&graph, JobOptions::default()).await;
-        let (gateway, hash) = (cluster.get_gateway(), Kind::Blob.hash_bytes(b"23456"));
+        let gateway = cluster.get_gateway();
         sleep(Duration::from_secs(5)).await;
-        assert!(is_readable(gateway, hash).await, "the selection has not finished");
+        for hash in hashes {
+            assert!(is_readable(gateway, hash).await, "output {hash} has not finished");
+        }
         gateway.jobs.cancel_job(TENANT, job).await.unwrap();
-        assert_eq!(cluster.wait_for_report(job).await.status.totals.execution_count, 1);
+        let totals = cluster.wait_for_report(job).await.status.totals;
+        assert_eq!(totals.execution_count, expected.status.totals.execution_count);
         sleep(Duration::from_secs(10)).await;
-        assert!(is_readable(gateway, hash).await);
+        for hash in hashes {
+            assert!(is_readable(gateway, hash).await, "output {hash} was removed");
+        }
+        assert_eq!(cluster.run_checked(&lines).await.status.totals.price, 0);
     }
 }
 
