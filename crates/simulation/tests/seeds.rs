@@ -122,11 +122,8 @@ fn checkers_notice_disks_that_ignore_syncs() {
     assert!(violations.any(|violation| violation.promise != Promise::Invariant));
 }
 
-/// An expected failure for `journal/open-bugs/fault-ends-without-a-doubt.md`. It is not strict, because
-/// any change of timing can make the seed miss the bug. Every other promise must hold.
 #[test]
-fn corrupting_node_with_a_full_disk_may_violate_only_doubt() {
+fn corrupting_node_with_a_full_disk_is_doubted() {
     let violations = run_seed(75_800_773, &Options::default()).violations;
-    assert!(violations.iter().all(|found| found.promise == Promise::Doubt), "{violations:#?}");
-    println!("{}: {violations:?}", if violations.is_empty() { "xpass" } else { "xfail" });
+    assert!(violations.is_empty(), "{violations:#?}");
 }

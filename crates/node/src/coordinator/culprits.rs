@@ -2,7 +2,7 @@
 
 use super::{Coordinator, RunDriver, RunGoal};
 use crate::faults::{FaultRecord, RETRY_DELAY};
-use hashfold_control::ControlError;
+use hashfold_control::{ControlError, NO_NODE};
 use hashfold_model::{Evidence, Hash, Kind, NodeIndex, Outcome, StepIndex, StepRecord, Witness};
 use hashfold_scheduler::{CheckPurpose, Progress, StepError};
 use std::collections::{BTreeMap, BTreeSet};
@@ -191,8 +191,18 @@ impl Coordinator {
                 || !dispute.has_thunks() && !self.has_later_suspect(witness))
     }
 
+    /// Whether a node that was doubted after the first `suspect_count` suspects, or the node that
+    /// another open arbitration will find, may have supplied a wrong input. Only smaller keys count,
+    /// so that two arbitrations cannot rely on each other.
+    fn may_have_other_cause(&self, dispute: &Dispute, suspect_count: u32) -> bool {
+        let faults = self.get_faults();
+        faults.suspects().iter().skip(suspect_count as usize).any(|(node, _)| *node != NO_NODE)
+            || self.control.list_open_arbitrations().iter().any(|key| *key < dispute.key)
+    }
+
     /// With equal inputs, the executor or its code is at fault even if neither repeats the error.
-    /// Otherwise a wrong input explains it, if the executor has passed its test.
+    /// Otherwise a wrong input explains it, if the executor has passed its test and that input has a
+    /// possible source.
     fn may_be_culprit(
         &self,
         dispute: &Dispute,
@@ -205,12 +215,17 @@ impl Coordinator {
         }
         if let Some(witness) = witness {
             return self.has_trusted_inputs(dispute, &witness)
-                || !has_passed && !self.has_later_suspect(&witness);
+                || !has_passed && !self.has_later_suspect(&witness)
+                || !self.may_have_other_cause(dispute, witness.suspect_count);
         }
-        // An outcome of format 1 has no witness, and any earlier suspect has put it in doubt.
-        let may_be_format_1 = self.get_faults().suspects().is_empty();
-        dispute.is_resolved_key
-            && (may_be_format_1 || fault.record.has_full_witnesses())
+        // A run records a conflict of two reports without witnesses, and the executor may never have
+        // written its own record. An outcome of format 1 has no witness either.
+        let may_be_displaced = dispute.is_resolved_key && fault.record.has_full_witnesses();
+        let may_be_format_1 = dispute.is_resolved_key && self.get_faults().suspects().is_empty();
+        (!has_passed
+            || may_be_displaced
+            || may_be_format_1
+            || !self.may_have_other_cause(dispute, 0))
             && !fault.record.has_witness(&evidence.outcome)
             && !fault.is_publication(&evidence)
     }

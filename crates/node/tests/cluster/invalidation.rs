@@ -350,7 +350,7 @@ async fn resumed_sample_checks_every_step_that_awaited_thunks_on_the_lost_coordi
 }
 
 #[tokio::test(start_paused = true)]
-async fn node_that_was_given_a_wrong_argument_is_not_suspect() {
+async fn node_that_was_given_a_wrong_argument_is_only_doubted() {
     let (mut cluster, engines) = start_faulty_cluster(disable_checks).await;
     let lines = create_chains(&mut cluster).await;
     let key = cluster.run_checked(&lines[..4]).await.outputs[0].computation;
@@ -360,16 +360,19 @@ async fn node_that_was_given_a_wrong_argument_is_not_suspect() {
         replication.read_step_records(&[key], Effort::Thorough).await.remove(0).unwrap();
     record.evidence[0].outcome = Outcome::Value(Object::from_blob("wrong").handle());
     record.witnesses[0].outcome_checksum = record.evidence[0].outcome.compute_checksum();
+    let executor = record.witnesses[0].executor;
     replication.write_step_records(vec![(key, record)]).await.unwrap();
     assert!(is_faulted(&cluster.run_lines(&lines[..4]).await.outputs[0]));
 
-    let count_checks =
-        || engines.iter().map(|e| e.checked_commands.lock().unwrap().len()).sum::<usize>();
-    let faults = cluster.get_gateway().control().subscribe_faults();
-    // The third execution, and then one on the node that seemed wrong.
-    wait_until(|| count_checks() >= 2 || !faults.borrow().suspects().is_empty()).await;
+    let control = cluster.get_gateway().control();
+    wait_until(|| control.list_open_arbitrations().is_empty()).await;
     wait_for_faults(&cluster, |faults| !faults.needs_review()).await;
-    assert_eq!(faults.borrow().suspects(), []);
+    // The third execution, and then one on the node that seemed wrong.
+    assert!(engines.iter().map(|e| e.checked_commands.lock().unwrap().len()).sum::<usize>() >= 2);
+    // A node that errs only at times leaves the same record.
+    let faults = control.subscribe_faults().borrow().clone();
+    assert_eq!(Vec::from_iter(faults.suspects().iter().map(|(node, _)| *node)), [executor]);
+    assert_eq!(Vec::from_iter(faults.iterate_proven_suspects()), [None]);
 }
 
 #[tokio::test(start_paused = true)]

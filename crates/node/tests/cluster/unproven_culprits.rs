@@ -11,6 +11,7 @@ use crate::invalidation::{
 use hashfold_control::{Command, NO_NODE, ReviewCommand};
 use hashfold_model::{
     Answer, Claim, CodeVariant, Evidence, NodeIndex, Object, Outcome, StatementId, StepRecord,
+    Witness,
 };
 use hashfold_node::AnswerStatus;
 use hashfold_replication::Effort;
@@ -102,6 +103,54 @@ async fn wrong_result_without_a_witness_has_the_others_reviewed() {
     cluster.get_gateway().replication().write_step_records(records).await.unwrap();
     let answers = cluster.run_lines(&lines).await.outputs;
     check_review(&cluster, &answers).await;
+}
+
+/// The executor never wrote its record under the resolved key, as on a full disk.
+#[tokio::test(start_paused = true)]
+async fn conflict_under_only_a_computation_hash_has_its_executor_reviewed() {
+    for (is_down, has_witness) in [(true, false), (false, false), (false, true)] {
+        let (mut cluster, engines) = start_faulty_cluster(disable_checks).await;
+        set_corruption(&engines[4..], |_| true);
+        let leaves = create_leaves(&mut cluster, 0..200).await;
+        let answers = cluster.run_lines(&leaves).await.outputs;
+        assert!(count_wrong_answers(&answers) > 0);
+        set_corruption(&engines, |_| false);
+        let lines = [
+            cluster.upload_module("toolbox").await,
+            create_step("source", "toolbox", "echo 1", &[]),
+            create_step("output", "toolbox", "sum 2", &["source"]),
+        ];
+        let computation = cluster.run_checked(&lines).await.outputs[0].computation;
+        if is_down {
+            cluster.crash_node(4);
+            sleep(Duration::from_secs(10)).await;
+        }
+        let outcome = Outcome::Value(Object::from_blob(WRONG_BYTES).handle());
+        let witness = has_witness.then_some(Witness {
+            suspect_count: 0,
+            is_self_contained: true,
+            executor: 4,
+            code: None,
+            outcome_checksum: outcome.compute_checksum(),
+        });
+        let record = StepRecord {
+            evidence: [Evidence { outcome, node: 4 }].into_iter().collect(),
+            witnesses: witness.into_iter().collect(),
+            ..StepRecord::default()
+        };
+        let node = cluster.get_gateway();
+        node.replication().write_step_records(vec![(computation, record)]).await.unwrap();
+        wait_for_faults(&cluster, |faults| faults.contains(&computation)).await;
+        wait_until(|| node.control().list_open_arbitrations().is_empty()).await;
+        let faults = node.control().subscribe_faults().borrow().clone();
+        let mut nodes = Vec::from_iter(faults.suspects().iter().map(|(node, _)| *node));
+        nodes.retain(|node| *node != NO_NODE);
+        nodes.dedup();
+        assert_eq!(nodes, [4], "is_down = {is_down}, has_witness = {has_witness}");
+        wait_for_faults(&cluster, |faults| !faults.needs_review()).await;
+        let later_answers = look_up_again(&cluster, TENANT, &answers).await;
+        assert_wrong_answers_are_faulted(&answers, &later_answers);
+    }
 }
 
 #[tokio::test(start_paused = true)]
