@@ -6,10 +6,10 @@
 
 **Cause.** The run that repeats the steps is no job, so no limit on jobs or graphs counted it.
 
-**Fix.** The request reserves 1,328 bytes for each step of the ancestry in the memory for reads, before its evaluation starts.
+**Fix.** The request reserves 1,328 bytes for each step of the ancestry in [a budget for verifications](long-verification-blocks-other-tenants-reads.md), before its evaluation starts.
 
-**Test.** `concurrent_verifications_of_large_ancestries_are_limited` in `crates/node/tests/cluster/limits/requests.rs`.
+**Test.** `concurrent_verifications_of_large_ancestries_are_limited_and_delay_no_read` in `crates/node/tests/cluster/limits/requests.rs`.
 Without the reservation, it failed: all eight verifications were admitted.
 
-**Cost.** A verification that does not fit waits for 10 s, and then gets status 429. A very large one can keep its tenant's other large reads waiting.
+**Cost.** A verification that does not fit waits for 10 s, and then gets status 429.
 Like every read below 1 MiB, an ancestry of fewer than 790 steps is not counted.

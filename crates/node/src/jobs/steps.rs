@@ -3,18 +3,21 @@
 use super::origins::Candidate;
 use super::{Jobs, StepScope};
 use crate::coordinator::{RunDriver, RunGoal};
-use crate::services::{QUEUED_APPLICATION_BYTES, STEP_STATE_BYTES};
+use crate::services::{
+    BackgroundReader, MEMORY_WAIT_TIMEOUT, QUEUED_APPLICATION_BYTES, Reservation, STEP_STATE_BYTES,
+};
 use crate::storage::Description;
 use crate::types::{
-    Answer, AnswerStatus, FAULT_MESSAGE, FailureKind, JobError, JobOptions, StoredReport,
-    describe_step_error,
+    Answer, AnswerStatus, FAULT_MESSAGE, FailureKind, JobError, JobOptions, RETRY_AFTER,
+    StoredReport, describe_step_error,
 };
 use hashfold_control::{ControlError, Lookup};
 use hashfold_model::{Edge, Graph, GraphBuilder, Hash, JobId, Kind, Label, Map, StepIndex};
 use hashfold_scheduler::{CheckPurpose, Progress, RunContext, StepResolution, mark_ancestors};
 use std::{collections::BTreeSet, sync::Arc};
+use tokio::time::timeout;
 
-/// The run of a verification is no job, so only its request counts its memory.
+/// The run of a verification is no job, so it reserves its memory itself.
 const CHECKED_STEP_BYTES: u64 = STEP_STATE_BYTES + QUEUED_APPLICATION_BYTES;
 
 impl Jobs {
@@ -31,21 +34,28 @@ impl Jobs {
         }
     }
 
-    /// The task's request reserves `step_bytes` for each step of the ancestry before the job starts.
+    /// Reserves `step_bytes` of the memory for verifications for each step of the ancestry, before the job starts.
     async fn run_ancestry(
         &self,
         scope: StepScope,
         computation: Hash,
         step_bytes: u64,
-    ) -> Result<(Answer, Arc<Graph>, JobId), JobError> {
+    ) -> Result<(Answer, Arc<Graph>, JobId, Reservation), JobError> {
         let Candidate { job: parent, graph, step, .. } =
             self.locate_step(scope, computation).await?;
         let ancestry =
             Arc::new(self.run_in_place(graph.step_count(), || extract_ancestry(&graph, step)));
-        self.reserve_read_memory(computation, step_bytes * ancestry.step_count() as u64).await;
+        let size_bytes = step_bytes * ancestry.step_count() as u64;
+        let reserving = self.reserve_background_memory(
+            BackgroundReader::Verification,
+            scope.tenant,
+            size_bytes,
+        );
+        let memory = (timeout(MEMORY_WAIT_TIMEOUT, reserving).await)
+            .map_err(|_| JobError::Overloaded { retry_after: RETRY_AFTER })?;
         let (mut answers, job) =
             self.evaluate_within_limit(scope, parent, &ancestry, &[computation]).await?;
-        Ok((Answer { name: None, ..answers.swap_remove(0) }, ancestry, job))
+        Ok((Answer { name: None, ..answers.swap_remove(0) }, ancestry, job, memory))
     }
 
     /// Evaluates `graph`, whose outputs are `computations`, without exceeding the tenant's monthly limit.
@@ -138,7 +148,7 @@ impl Jobs {
         covers_ancestry: bool,
     ) -> Result<Answer, JobError> {
         let scope @ StepScope { tenant, .. } = scope.into();
-        let (answer, graph, job) =
+        let (answer, graph, job, _memory) =
             match self.run_ancestry(scope, computation, CHECKED_STEP_BYTES).await {
                 Err(JobError::NotFound) => return Ok(create_unknown_answer(computation)),
                 result => result?,

@@ -36,6 +36,8 @@ pub(crate) enum BackgroundReader {
     /// A review or a sampled check that waits for idle slots.
     IdleReview,
     Arbitration,
+    /// The run of `verify`, which lasts as long as its steps and so must not hold the reads' overdraft.
+    Verification,
 }
 
 pub(super) type BackgroundBudgets = Mutex<Map<BackgroundReader, RequestBudget>>;

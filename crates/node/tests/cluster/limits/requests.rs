@@ -1,6 +1,6 @@
 //! Transfers and reads wait for memory, and then get status 429.
 
-use crate::harness::{Cluster, create_step, parse_graph};
+use crate::harness::{Cluster, TENANT, create_step, parse_graph};
 use crate::tokens::{OPERATOR_TOKEN, apply_on_all_nodes};
 use axum::http::{Request, Response, StatusCode};
 use axum::{Router, body::Body, body::to_bytes};
@@ -174,7 +174,7 @@ async fn json_body_is_not_decoded_on_a_full_node() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn concurrent_verifications_of_large_ancestries_are_limited() {
+async fn concurrent_verifications_of_large_ancestries_are_limited_and_delay_no_read() {
     let mut cluster = Cluster::start_with_options(3, |options| {
         let processor = SimulatedProcessor::default();
         processor.set_slowdown_factor(300);
@@ -191,8 +191,16 @@ async fn concurrent_verifications_of_large_ancestries_are_limited() {
     lines.push(create_step("output", "toolbox", "echo output", &inputs));
     let computation = cluster.run_lines(&lines).await.outputs[0].computation;
     let route = format!("POST /v1/computations/{computation}/verify?ancestry=true");
-    // Each takes 1.4 MiB of the 4 MiB for reads, and one may exceed that.
-    let admitted_count = count_admitted_requests(&open_gateway(&cluster), &route, 8).await;
+    let (gateway, node) = (open_gateway(&cluster), cluster.get_gateway());
+    let read_beyond_limit = async {
+        sleep(Duration::from_secs(1)).await;
+        let reading =
+            node.run_request(TENANT, node.reserve_read_memory(computation, 8 << 20), |()| 0);
+        assert!(matches!(timeout(Duration::from_secs(1), reading).await, Ok(Ok(_))));
+    };
+    // Each takes 1.4 MiB of the 2 MiB for verifications, and one may exceed that.
+    let (admitted_count, ()) =
+        tokio::join!(biased; count_admitted_requests(&gateway, &route, 8), read_beyond_limit);
     assert!((1..=3).contains(&admitted_count), "{admitted_count} verifications");
 }
 
