@@ -188,8 +188,9 @@ impl Coordinator {
         let (used, result) = self.storage.find_used_keys(&graph, &hashes, &steps).await;
         result.log_error("list the keys of free thunks");
         progress.exempt_keys(used.keys.into_iter().collect());
-        // The workers and owners of an adopted run keep its table.
-        if is_new_run && !context.is_partitioned {
+        // The workers and owners of an adopted run keep its table. A failure may have hidden a step
+        // that its limits aborted. No cost names that step, so it would be charged if it finished.
+        if is_new_run && !context.is_partitioned && !used.has_failure {
             let caching = || self.cache_lazy_thunks(&graph, &hashes, &context, &steps);
             let lazy_limits = self.run_in_place(hashes.len(), caching);
             progress.lift_lazy_limits(steps, lazy_limits);

@@ -15,6 +15,8 @@ pub(crate) struct UsedKeys {
     values: Map<Hash, Hash>,
     /// The resolved keys of the roots, and of everything that they awaited or tail-called.
     pub keys: Set<Hash>,
+    /// The outcome of one of `keys` is a failure.
+    pub has_failure: bool,
 }
 
 pub(super) fn create_unreachable_record_error() -> JobError {
@@ -39,7 +41,8 @@ impl Storage {
         if candidates.is_empty() {
             return Set::default();
         }
-        let (UsedKeys { values, keys }, result) = self.find_used_keys(graph, hashes, &roots).await;
+        let (UsedKeys { values, keys, .. }, result) =
+            self.find_used_keys(graph, hashes, &roots).await;
         let resolve_step = |step| resolve_step_key(graph, hashes, &values, step);
         let is_used =
             |key: Hash| keys.contains(&key) || keys.contains(&rules::compute_tail_call_key(&key));
@@ -78,16 +81,19 @@ impl Storage {
         let mut level: Vec<Hash> =
             self.run_in_place(roots.len(), || roots.iter().filter_map(resolve_step).collect());
         let mut used_keys = Set::from_iter(level.iter().copied());
+        let mut has_failure = false;
         while !level.is_empty() {
             let keys = std::mem::take(&mut level);
             let visiting = self.visit_step_records(&keys, |_, record| {
+                has_failure |=
+                    record.evidence.iter().any(|item| item.outcome.get_value().is_none());
                 let Some(cost) = record.cost else { return false };
                 level.extend(cost.children.into_iter().filter(|key| used_keys.insert(*key)));
                 true
             });
             result = result.and(visiting.await);
         }
-        (UsedKeys { values, keys: used_keys }, result)
+        (UsedKeys { values, keys: used_keys, has_failure }, result)
     }
 
     /// `visit` returns whether its record is sufficient. Fails if an unreachable node may have more

@@ -8,11 +8,11 @@ use hashfold_control::Share;
 use hashfold_model::{Hash, JobId, Object, TenantId};
 use hashfold_node::{
     Answer, AnswerStatus, DeletionStatus, JobError, JobOptions, ObjectStatus, RefUpdate,
-    extract_ancestry,
+    SimulatedProcessor, extract_ancestry,
 };
 use hashfold_replication::StoreError;
 use serde_json::{Value, json};
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 use tokio::time::sleep;
 
 const BUDGET: u64 = 10;
@@ -218,6 +218,31 @@ async fn awaited_shared_step_spends_no_budget() {
     lines.push(create_awaiting_step("expensive", &["own"]));
     let job = submit_with_budget(&mut cluster, &lines).await;
     assert!(get_error(&cluster.wait_for_report(job).await, 1).contains("budget"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn aborted_input_beneath_an_awaited_shared_step_is_not_charged() {
+    let mut cluster = Cluster::start_with_options(5, |options| {
+        let processor = SimulatedProcessor::default();
+        processor.set_slowdown_factor(10);
+        options.processor = Arc::new(processor);
+    })
+    .await;
+    let mut limited = create_step("limited", "toolbox", "spin 5000000 echo 1", &[]);
+    limited["limits"] = json!({"fuel": 1_000_000});
+    let mut lines = vec![
+        cluster.upload_module("toolbox").await,
+        cluster.upload_module("recursion").await,
+        create_step("failed", "toolbox", "spin 100000000 exit 1", &[]),
+        limited,
+        create_step("sum", "toolbox", "sum", &["failed", "limited"]),
+        create_awaiting_step("shared", &["sum"]),
+    ];
+    share_lines(&cluster, Vec::new(), &lines).await;
+    lines.push(create_awaiting_step("output", &["shared"]));
+    let report = cluster.run_lines(&lines).await;
+    assert!(report.outputs[0].get_result().is_some(), "{:?}", report.outputs);
+    assert_eq!(report.status.totals.execution_count, 1);
 }
 
 /// The successor cannot rebuild the limits that the first coordinator gave the shared thunks.
