@@ -7,10 +7,10 @@
 **Cause.** A request loaded all of a recipient's shared jobs at once, and the node cached each until its share ended.
 
 **Fix.** A request reads them one at a time (`SharedJobReader`), and a lookup or a download stops once it has no miss left. The cache
-takes an eighth of the memory for graphs, and keeps the jobs that fit first.
+takes an eighth of the memory for graphs.
 
 **Test.** `shared_jobs_that_exceed_their_cache_stay_readable_and_free` in `crates/node/tests/cluster/shares.rs`.
 Without the eviction, it failed: the cache took 2.7 MB of its 1 MiB. The test does not measure what one request holds.
 
-**Cost.** Each miss decodes the jobs that do not fit again, and each of the recipient's submissions does so three or four times. An index on disk would avoid that.
-With those 100 jobs on a loaded machine, a download of an unknown hash took 23 to 25 s instead of 8 to 9 s.
+**Cost.** Jobs that do not fit are decoded again, unless [a filter](shared-object-reads-decode-every-job.md) rules them out. An index on disk would avoid that.
+With those 100 jobs on a loaded machine, a download of an unknown hash after a new job of the owner took 23 to 25 s instead of 8 to 9 s.

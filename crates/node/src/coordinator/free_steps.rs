@@ -52,7 +52,7 @@ impl Coordinator {
         let (mut jobs, mut steps) =
             (self.storage.open_shared_jobs(context.tenant).await, Set::default());
         while !computations.is_empty()
-            && let Some(job) = jobs.read_next_job().await
+            && let Some(job) = jobs.read_next_job(&computations, &[]).await
         {
             self.run_in_place(computations.len(), || {
                 steps.extend(job.extract_steps(&mut computations))

@@ -29,7 +29,7 @@ impl Jobs {
         let Description { graph, hashes } = self.storage.hash_description(graph).await;
         let (mut shared_jobs, mut shared_steps) =
             (self.storage.open_shared_jobs(tenant).await, Set::default());
-        while let Some(job) = shared_jobs.read_next_job().await {
+        while let Some(job) = shared_jobs.read_next_job(&hashes, &[]).await {
             job.check_steps(&hashes)?;
             self.run_in_place(hashes.len(), || {
                 shared_steps.extend(hashes.iter().copied().filter(|hash| job.steps.contains(hash)))

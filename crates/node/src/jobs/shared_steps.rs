@@ -34,7 +34,7 @@ impl Jobs {
     ) -> Result<StepScope, JobError> {
         let mut jobs = self.storage.open_shared_jobs(tenant).await;
         let scope = loop {
-            match jobs.read_next_job().await {
+            match jobs.read_next_job(&[computation], &[]).await {
                 Some(job) if job.steps.contains(&computation) => {
                     break Ok(StepScope { tenant: job.get_owner(), job: Some(job.entry.id) });
                 }
@@ -64,8 +64,11 @@ impl Jobs {
             return Ok(answers);
         }
         let mut jobs = self.storage.open_shared_jobs(tenant).await;
+        let list_misses = |answers: &[Answer]| {
+            Vec::from_iter(answers.iter().filter(|a| is_miss(a)).map(|answer| answer.computation))
+        };
         while answers.iter().any(is_miss)
-            && let Some(job) = jobs.read_next_job().await
+            && let Some(job) = jobs.read_next_job(&list_misses(&answers), &[]).await
         {
             let is_shared =
                 |answer: &&mut Answer| is_miss(answer) && job.steps.contains(&answer.computation);

@@ -30,8 +30,9 @@ impl Retention {
             return statuses;
         }
         let (mut jobs, mut result) = (self.storage.open_shared_jobs(tenant).await, Ok(()));
+        let list_misses = |indexes: &[usize]| Vec::from_iter(indexes.iter().map(|i| hashes[*i]));
         while !indexes.is_empty()
-            && let Some(job) = jobs.read_next_job().await
+            && let Some(job) = jobs.read_next_job(&[], &list_misses(&indexes)).await
         {
             let mut objects = job.objects.lock().await;
             if !indexes.iter().all(|index| objects.names_object(&hashes[*index])) {
@@ -84,9 +85,10 @@ impl Retention {
             let is_idle =
                 self.control.list_unfinished_jobs().iter().all(|job| job.spec.tenant != owner);
             let result = self.extend_shared_objects(job, objects).await;
-            self.storage.count_shared_objects(job, objects);
+            let is_complete = result.is_ok() && is_idle && objects.unread_hashes.is_empty();
+            objects.job_count = is_complete.then_some(job_count);
+            self.storage.cache_shared_objects(job, objects);
             result?;
-            objects.job_count = (is_idle && objects.unread_hashes.is_empty()).then_some(job_count);
         }
         Ok(())
     }
@@ -137,9 +139,8 @@ impl Retention {
             true => Ok(()),
             false => jobs.check_reachability(),
         };
-        let mut next_job = shared_jobs.read_next_job().await;
         check_reachability(&shared_jobs)?;
-        if next_job.is_none() {
+        if shared_jobs.is_empty() {
             return Ok(false);
         }
         let guard = RemovalGuard::new(self, tenant);
@@ -155,7 +156,10 @@ impl Retention {
         let mut outputs =
             Vec::from_iter(list_outputs(graph).iter().map(|step| hashes[*step as usize]));
         let mut has_shared_steps = false;
-        while let Some(shared_job) = next_job.take() {
+        while let Some(shared_job) =
+            shared_jobs.read_next_job(&hashes, &Vec::from_iter(inputs.iter().copied())).await
+        {
+            check_reachability(&shared_jobs)?;
             self.run_in_place(hashes.len(), || {
                 has_shared_steps =
                     has_shared_steps || hashes.iter().any(|hash| shared_job.steps.contains(hash));
@@ -183,9 +187,8 @@ impl Retention {
             let missing = self.log_borrowings(guard, owner, &Vec::from_iter(roots.clone())).await?;
             borrowed.extend(missing.iter().map(|hash| (*hash, DeletionStatus::UsedByJob(job))));
             self.copy_grants(guard, owner_guard, &roots, &missing).await?;
-            next_job = shared_jobs.read_next_job().await;
-            check_reachability(&shared_jobs)?;
         }
+        check_reachability(&shared_jobs)?;
         // An input that was not found may be the result of an undecided step.
         if !inputs.is_empty() {
             shared_jobs.check_completeness()?;

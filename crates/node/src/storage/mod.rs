@@ -12,6 +12,7 @@ mod policy;
 mod queries;
 mod recent_inputs;
 mod restore;
+mod shared_job_cache;
 mod shared_jobs;
 mod version_1_deletions;
 
@@ -34,7 +35,7 @@ pub struct StorageParts {
     services: Services,
     pub(crate) maintenance: Maintenance,
     pub(crate) recent_inputs: Mutex<RecentInputs>,
-    shared_jobs: shared_jobs::SharedJobCache,
+    shared_jobs: parking_lot::Mutex<shared_job_cache::SharedJobCache>,
     /// The log index of the last loss after which this node has restored all unrecorded objects.
     restored_loss_index: tokio::sync::Mutex<u64>,
 }

@@ -1,11 +1,11 @@
 //! Loads the jobs that are shared with a tenant, and caches what they contain.
 
 use super::awaited_steps::create_unreachable_record_error;
+use super::shared_job_cache::{HashFilter, JobFilter};
 use super::{Description, Storage};
 use crate::types::{JobError, list_outputs};
 use hashfold_control::{Command, ControlError, JobEntry, Rejection, Share, ShareCommand, Shares};
-use hashfold_model::{Hash, JobId, Map, Set, StepIndex, TenantId};
-use parking_lot::Mutex;
+use hashfold_model::{Hash, Set, StepIndex, TenantId};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
@@ -36,8 +36,6 @@ pub(crate) struct SharedObjects {
     pub job_count: Option<u64>,
 }
 
-pub(crate) type SharedJobCache = Mutex<Map<JobId, Arc<SharedJob>>>;
-
 /// Yields a recipient's shared jobs one at a time, since together they may exceed the node's memory.
 /// It omits those whose descriptions or reports are lost or unreachable.
 pub(crate) struct SharedJobReader<'a> {
@@ -48,11 +46,21 @@ pub(crate) struct SharedJobReader<'a> {
 }
 
 impl SharedJobReader<'_> {
-    pub async fn read_next_job(&mut self) -> Option<Arc<SharedJob>> {
+    pub fn is_empty(&self) -> bool {
+        self.entries.len() == 0
+    }
+
+    /// May skip jobs that have none of `steps` and none of `objects`.
+    pub async fn read_next_job(
+        &mut self,
+        steps: &[Hash],
+        objects: &[Hash],
+    ) -> Option<Arc<SharedJob>> {
         for entry in &mut self.entries {
-            let cached = self.storage.shared_jobs.lock().get(&entry.id).cloned();
+            let cached = self.storage.shared_jobs.lock().jobs.get(&entry.id).cloned();
             let result = match cached {
                 Some(job) => Ok(job),
+                None if !self.storage.may_match_job(&entry, steps, objects) => continue,
                 None => self.storage.load_shared_job(entry).await,
             };
             match result {
@@ -104,7 +112,7 @@ impl SharedJob {
         computations.extract_if(.., |hash| self.steps.contains(hash))
     }
 
-    fn measure_bytes(&self) -> u64 {
+    pub(super) fn measure_bytes(&self) -> u64 {
         (SLOT_BYTES * (self.steps.capacity() + self.object_slot_count.load(Relaxed))) as u64
     }
 }
@@ -179,8 +187,18 @@ impl Storage {
         }
     }
 
+    fn may_match_job(&self, entry: &JobEntry, steps: &[Hash], objects: &[Hash]) -> bool {
+        let filter = self.shared_jobs.lock().filters.get(&entry.id).cloned();
+        filter.is_none_or(|filter| {
+            let job_count = self.control.get_retention_status(filter.owner).job_count;
+            let work_count = steps.len() + objects.len();
+            self.run_in_place(work_count, || filter.may_match(steps, objects, job_count))
+        })
+    }
+
     /// A job with undecided steps is not cached.
     async fn load_shared_job(&self, entry: JobEntry) -> Result<Arc<SharedJob>, JobError> {
+        self.shared_jobs.lock().load_count += 1;
         let Description { graph, hashes } = self.load_job_description(&entry).await?;
         let answers = self.load_stored_report(&entry).await?.outputs;
         let mut steps = self.run_in_place(hashes.len(), || {
@@ -208,34 +226,44 @@ impl Storage {
             object_slot_count: AtomicUsize::new(0),
         });
         if job.undecided_steps.is_empty() {
-            job = self.shared_jobs.lock().entry(job.entry.id).or_insert(job).clone();
-            self.evict_if_cache_is_full(&job);
+            let steps = self.run_in_place(job.steps.len(), || HashFilter::new(&job.steps));
+            let (id, owner, mut cache) = (job.entry.id, job.get_owner(), self.shared_jobs.lock());
+            cache.filters.entry(id).or_insert(JobFilter { owner, steps, objects: None });
+            job = cache.jobs.entry(id).or_insert(job).clone();
+            cache.shrink_to_limit(self.get_shared_job_limit_bytes(), id);
         }
         Ok(job)
     }
 
-    /// Call it when `objects`, which are those of `job`, have grown.
-    pub(crate) fn count_shared_objects(&self, job: &SharedJob, objects: &SharedObjects) {
+    /// Call it when `objects`, which are those of `job`, have changed.
+    pub(crate) fn cache_shared_objects(&self, job: &SharedJob, objects: &SharedObjects) {
         let slot_count = objects.hashes.capacity() + objects.unread_hashes.capacity();
         job.object_slot_count.store(slot_count, Relaxed);
-        self.evict_if_cache_is_full(job);
+        let create_filter = || HashFilter::new(&objects.hashes);
+        let object_filter = (objects.job_count.filter(|_| job.undecided_steps.is_empty()))
+            .map(|job_count| (job_count, self.run_in_place(slot_count, create_filter)));
+        let mut cache = self.shared_jobs.lock();
+        if let Some(filter) = cache.filters.get_mut(&job.entry.id) {
+            filter.objects = object_filter;
+        }
+        cache.shrink_to_limit(self.get_shared_job_limit_bytes(), job.entry.id);
     }
 
-    /// A miss reads every shared job in turn, so evicting the oldest would leave it no hit.
-    fn evict_if_cache_is_full(&self, job: &SharedJob) {
-        if self.measure_shared_job_cache() > self.options.graph_memory_bytes / CACHE_MEMORY_DIVISOR
-        {
-            self.shared_jobs.lock().remove(&job.entry.id);
-        }
+    fn get_shared_job_limit_bytes(&self) -> u64 {
+        self.options.graph_memory_bytes / CACHE_MEMORY_DIVISOR
+    }
+
+    pub fn count_shared_job_loads(&self) -> u64 {
+        self.shared_jobs.lock().load_count
     }
 
     /// In bytes.
     pub fn measure_shared_job_cache(&self) -> u64 {
-        self.shared_jobs.lock().values().map(|job| job.measure_bytes()).sum()
+        self.shared_jobs.lock().measure_bytes()
     }
 
     pub(crate) fn evict_unshared_jobs(&self) {
         let shares = self.control.get_shares();
-        self.shared_jobs.lock().retain(|id, job| shares.is_shared(job.get_owner(), *id));
+        self.shared_jobs.lock().retain_shared_jobs(&shares);
     }
 }

@@ -312,6 +312,21 @@ async fn shared_jobs_that_exceed_their_cache_stay_readable_and_free() {
     assert_eq!(count_executions(&mut cluster, &lines).await, 0);
     let cache_bytes = node.storage.measure_shared_job_cache();
     assert!((1..=GRAPH_MEMORY_BYTES / 8).contains(&cache_bytes), "{cache_bytes} bytes");
+
+    let unknown_hashes = [Object::from_blob("unknown").handle().hash];
+    node.retention.locate_readable_objects(TENANT, &unknown_hashes).await;
+    let load_count = node.storage.count_shared_job_loads();
+    let statuses = node.retention.locate_readable_objects(TENANT, &unknown_hashes).await;
+    assert!(matches!(statuses[0], ObjectStatus::Absent(_)));
+    let answers = node.jobs.lookup_readable_results(TENANT, &unknown_hashes).await.unwrap();
+    assert_eq!(answers[0].status, AnswerStatus::NotFound);
+    assert_eq!(count_executions(&mut cluster, &[lines[0].clone(), create_output("own")]).await, 1);
+    assert_eq!(node.storage.count_shared_job_loads(), load_count, "a miss has loaded a job");
+    for hash in hashes.iter().flat_map(|hash| [*hash; 3]) {
+        let statuses = node.retention.locate_readable_objects(TENANT, &[hash]).await;
+        assert!(matches!(statuses[0], ObjectStatus::Readable(_)));
+    }
+    assert!(node.storage.count_shared_job_loads() - load_count <= hashes.len() as u64);
 }
 
 /// Shares a job on a blob that `TENANT` lacks. Returns the blob, and the lines of the job's objects.
