@@ -19,6 +19,7 @@ use tokio::time::timeout;
 
 /// The run of a verification is no job, so it reserves its memory itself.
 const CHECKED_STEP_BYTES: u64 = STEP_STATE_BYTES + QUEUED_APPLICATION_BYTES;
+const MAX_UNCOUNTED_STEP_COUNT: usize = 500;
 
 impl Jobs {
     /// Returns the step's outcome through a job, which recomputes it if its bytes are gone.
@@ -53,6 +54,12 @@ impl Jobs {
         );
         let memory = (timeout(MEMORY_WAIT_TIMEOUT, reserving).await)
             .map_err(|_| JobError::Overloaded { retry_after: RETRY_AFTER })?;
+        // The description's reservation may be the reads' one overdraft, which must not last as long as
+        // a step. Only an evaluation of a large ancestry keeps it, since nothing else counts that.
+        drop(graph);
+        if step_bytes > 0 || ancestry.step_count() <= MAX_UNCOUNTED_STEP_COUNT {
+            self.release_read_memory(scope.tenant);
+        }
         let (mut answers, job) =
             self.evaluate_within_limit(scope, parent, &ancestry, &[computation]).await?;
         Ok((Answer { name: None, ..answers.swap_remove(0) }, ancestry, job, memory))

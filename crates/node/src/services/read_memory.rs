@@ -128,6 +128,12 @@ impl Services {
         self.grow_reservation(&request, size_bytes).await;
     }
 
+    /// Ends the reservation of the task's request, if it has one. Call it once its loads are dropped.
+    pub(crate) fn release_read_memory(&self, tenant: TenantId) {
+        let empty = (self.read_budget.create_reservation(tenant), Vec::new());
+        _ = REQUEST.try_with(|request| *request.memory.lock() = empty);
+    }
+
     /// Waits until the task's request, if it has one, may use `size_bytes` besides the objects that it has.
     pub async fn reserve_object_memory(&self, size_bytes: u64) -> ObjectMemory {
         let memory = ObjectMemory { request: REQUEST.try_with(Arc::clone).ok(), size_bytes };

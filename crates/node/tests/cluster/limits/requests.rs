@@ -204,6 +204,36 @@ async fn concurrent_verifications_of_large_ancestries_are_limited_and_delay_no_r
     assert!((1..=3).contains(&admitted_count), "{admitted_count} verifications");
 }
 
+#[tokio::test(start_paused = true)]
+async fn verification_of_one_slow_step_of_a_large_job_delays_no_read() {
+    let mut cluster = Cluster::start_with_options(3, |options| {
+        let processor = SimulatedProcessor::default();
+        processor.set_slowdown_factor(1000);
+        (options.check_rate, options.processor) = (0.0, Arc::new(processor));
+        options.graph_memory_bytes = 8 << 20;
+    })
+    .await;
+    let mut lines = create_outputs(&mut cluster).await;
+    lines.push(create_step("slow", "toolbox", "spin 10000000 echo 1", &[]));
+    let outputs = cluster.run_lines(&lines).await.outputs;
+    let slow = outputs.iter().find(|answer| answer.name.as_deref() == Some("slow")).unwrap();
+    let route = format!("POST /v1/computations/{}/verify", slow.computation);
+    let (gateway, node) = (open_gateway(&cluster), cluster.get_gateway());
+    let mut verifying =
+        std::pin::pin!(start_request(&gateway, OPERATOR_TOKEN, &route, Body::empty()));
+    let read_beyond_limit = async {
+        sleep(Duration::from_secs(1)).await;
+        let reading = node.reserve_read_memory(slow.computation, 8 << 20);
+        timeout(Duration::from_secs(1), node.run_request(TENANT, reading, |()| 0)).await
+    };
+    tokio::select! {
+        biased;
+        _ = &mut verifying => panic!("the verification has ended before the read"),
+        result = read_beyond_limit => assert!(matches!(result, Ok(Ok(_)))),
+    }
+    assert_eq!(verifying.await.status(), StatusCode::OK);
+}
+
 async fn upload_handle(cluster: &mut Cluster, object: Object) -> Handle {
     let handle = object.handle();
     cluster.upload_object("object", object, 0).await;
