@@ -520,6 +520,8 @@ fn a_restore_is_repeated_after_a_reboot_before_its_founding() {
 
     bucket.run_command(&restored, &["cluster", "up", "--restore-from", URL]).expect_status(0);
     assert_eq!(restored.expect_success(&["get", &hash]).stdout, b"upload");
+    // The harness did not start this node, so it would not stop it.
+    restored.expect_success(&["cluster", "down"]);
 }
 
 #[test]
