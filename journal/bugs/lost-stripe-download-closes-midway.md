@@ -11,3 +11,4 @@
 **Test.** `a_download_of_a_lost_stripe_fails_at_once_although_its_first_chunk_is_readable` timed out without the fix.
 
 **Cost.** A download of more than 1 MiB over HTTP reads the blob's record and asks its holders once more. A silent holder delays its start by up to 1 s, until that node is marked down. A silent holder also prevents the proof, so such a response can still close.
+A range of several chunks of a lost stripe now gets `lost` even if those chunks are left. Ranges within one chunk are still read.

@@ -1037,3 +1037,34 @@ def test_template_of_a_crashed_program_is_not_stored(
     run_crashing_program(path, call, "kill_program()")
     with pytest.raises(hashfold.InvalidInputError, match="What it replaced is in"):
         hashfold.store_dataset(path)
+
+
+@pytest.mark.parametrize("kind", NEW_OUTPUT_CALLS)
+@pytest.mark.parametrize("has_crashed", [False, True])
+def test_template_in_a_renamed_directory_is_refused_only_after_a_crash(
+    tmp_path: Path, kind: str, has_crashed: bool
+) -> None:
+    staging, published = tmp_path / "staging", tmp_path / "published"
+    staging.mkdir()
+    run_crashing_program(
+        staging / "output",
+        f"write = {NEW_OUTPUT_CALLS[kind]}, compute=False)",
+        f"os.rename({str(staging)!r}, {str(published)!r})",
+        "1 // 0" if has_crashed else "",
+    )
+    if has_crashed:
+        with pytest.raises(hashfold.InvalidInputError, match="ended abnormally"):
+            hashfold.open_dataset(published / "output")
+    else:
+        assert (hashfold.open_dataset(published / "output").tas == 2).all()
+
+
+@pytest.mark.xfail(raises=hashfold.InvalidInputError, reason="a pool ends its workers by SIGTERM")
+def test_template_of_a_pool_task_is_read_after_a_clean_exit(tmp_path: Path) -> None:
+    run_crashing_program(
+        path := tmp_path / "output",
+        "import multiprocessing",
+        "def write_template(): data.to_zarr(path, compute=False)",
+        "with multiprocessing.get_context('fork').Pool(1) as pool: pool.apply(write_template)",
+    )
+    assert (hashfold.open_dataset(path).tas == 2).all()

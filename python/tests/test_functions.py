@@ -33,6 +33,7 @@ from hashfold.arrays.array import LazyArray
 from hashfold.arrays.expressions import rechunking
 from numeric_cases import COUNT, FAILING_FUNCTIONS, FUNCTIONS
 from scipy.stats import linregress
+from sklearn.cluster import DBSCAN
 from support import REPOSITORY, count_executions, create_dataset, write_and_open
 
 pytestmark = [
@@ -1154,3 +1155,28 @@ def test_numba_function_of_a_package_has_no_unbounded_integers(
     expected = compute_square(2**40) % 1000
     with contextlib.suppress(hashfold.StepFailedError):
         assert apply_to_series(lambda _: compute_square(2**40) % 1000, series) == expected
+
+
+@needs_runtime
+def test_numba_function_raises_a_sign_to_a_negative_exponent(series: xr.DataArray) -> None:
+    @numba.njit
+    def sum_alternating_terms(sign: Any) -> Any:
+        total = 0
+        for index in range(4):
+            total += sign ** (index - 2) * 10**index
+        return total
+
+    function: Any = sum_alternating_terms
+    for sign, expected in ((-1, -909), (1, 1111)):
+        assert function(sign) == expected
+        assert apply_to_series(lambda _, sign=sign: function(sign), series) == expected
+
+
+@needs_runtime
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the model holds the array too")
+def test_index_array_that_a_model_returns_has_64_bits(series: xr.DataArray) -> None:
+    def measure_label_size(values: Any) -> int:
+        model = DBSCAN()
+        return np.iinfo(model.fit_predict(values[:6, None]).dtype).bits
+
+    assert apply_to_series(measure_label_size, series) == 64

@@ -19,6 +19,9 @@ def check_integer(value: Any) -> Any:
 def compute_power(base: Any, exponent: Any, is_in_place: bool = False) -> Any:
     """Runs in the sandbox. Python's power would be a float, and Numba's an integer."""
     if isinstance(base, int) and isinstance(exponent, int) and exponent < 0:
+        # 1 and -1 are their own reciprocals, so Numba's integer is exact.
+        if abs(base) == 1:
+            return base**-exponent
         raise ValueError(
             f"the integer {base} has the negative exponent {exponent} in an interpreted Numba "
             "function; convert the base to a float"
