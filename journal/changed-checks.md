@@ -83,3 +83,16 @@ Independent tests compared the changed checks with their earlier versions. All w
 | `a_restore_does_not_wait_for_a_removed_member` | A removed node's marked copy now joins, since it may have the only data. It must still stay out without an operator's token. |
 | The replacements of `awaits-wait-for-down-node` and `awaited-step-is-not-shared` | They are [weaker than those scripts](open-bugs/leads.md), which both pass. |
 | `tree_does_not_make_its_borrowed_entry_an_upload` | It expects the refusal of that tree. A second case stores the tree without that check, and reaches the guard in `upload_entries`. |
+
+## Since `32dbf172`
+
+Independent tests of the fixes compared the changed checks with their earlier versions. The simulation's exemption for doubts now covers only an overdue fault's executors, and the
+weaker replacements above have their scripts' sizes again. All others were as strict or stricter, except these.
+
+| check | change and verdict |
+| --- | --- |
+| `node_that_was_given_a_wrong_argument_is_only_doubted` | It forbade any doubt, and now requires one of exactly that executor. That is weaker, and follows the rule that every fault leads to a suspect or a doubt. It still forbids a suspect. |
+| `substitutes_keep_their_replicas_for_a_rolling_backup_until_they_lack_space` | It is stricter on keeping replicas, and weaker on dropping them, since all disks now stay full. Its first version failed in every run of one build, in which nodes that had regained space kept the rest. |
+| Two tests of inlined kerchunk references | Inputs that opened correctly now expect a refusal. Each has a second file with the same references and other missing values, so that is justified. |
+| `cancelled_job_keeps_a_finished_selection` | It was weaker than its script, and gained the collection and the repetition afterwards. |
+| The scripts of a restore with a removed node, and of a conversion after a restart | Their scenarios now run only in Rust tests, the second on simulated nodes. |

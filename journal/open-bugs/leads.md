@@ -39,7 +39,7 @@ The independent tests saw these once, or found them by reading. Each needs a scr
 
 ## Not tested
 
-The sweep, the scrub and the expiry of packs in real time; the rate limit; real systemd; S3 over HTTPS; users' functions while nodes
+The expiry of packs; the rate limit; real systemd; S3 over HTTPS; users' functions while nodes
 fail; and churn and single cut links in clusters of over 128 nodes.
 
 ## Under churn and overload
@@ -74,3 +74,14 @@ Each was seen at most once, or found by reading.
 - A stopped, drained node causes reports of under-replication for at least 25 s. With two nodes down and a third damaged, three to five repairs stayed pending.
 - After an upgrade with an unacknowledged loss, some deleted objects answer `lost`. If three drained nodes of `c489607` stay down after the upgrade, backups stall and misses are `unavailable`.
 - A driver with a full disk still keeps the hashes of the backup's objects in its reserve, which [over 20 million objects could exhaust](../bugs/backup-catalog-fills-reserve.md).
+
+## From the independent tests of `32dbf172` and of its fixes
+
+- A bucket restore clears the marks of suspects, which matters if their machines are reused.
+- If all nodes restart during a rolling backup's first copy, that copy can lack its part of an object that moves later. `classify_restart` asks only 16 peers, so a rack of 17 contiguous indexes may count as uncopied.
+- Restoring killed directories of `e766293` once reported 513 lost segments, although every object was readable. A node once reported a lost disk after its file system was shut down under it.
+- Under continuous jobs, disks of 300 MiB used up their reserve, probably for step records.
+- The expiry of packs was not observed with advanced clocks, apparently because each jump deposes the leader.
+- In a function, a write to a new view of a library's index array is lost, by reading.
+- A sparse integer GeoTIFF with a fractional `nodata` differs from GDAL. A variable whose name has a backslash is absent when its Zarr store is opened again. Eleven cases of `map_blocks` and `map_overlap` differ from Dask in their chunks.
+- Disjoint deferred regions of Dask datetimes in one chunk raise `ConcurrentWriteError`.
