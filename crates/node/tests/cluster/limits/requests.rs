@@ -213,7 +213,11 @@ async fn verification_of_one_slow_step_of_a_large_job_delays_no_read() {
         options.graph_memory_bytes = 8 << 20;
     })
     .await;
-    let mut lines = create_outputs(&mut cluster).await;
+    let mut lines = vec![cluster.upload_module("toolbox").await];
+    // The decoded description exceeds the 2 MiB for reads.
+    lines.extend((0..500).map(|index| {
+        create_step(&index.to_string(), "toolbox", &format!("sum {index:02000}"), &[])
+    }));
     lines.push(create_step("slow", "toolbox", "spin 10000000 echo 1", &[]));
     let outputs = cluster.run_lines(&lines).await.outputs;
     let slow = outputs.iter().find(|answer| answer.name.as_deref() == Some("slow")).unwrap();
