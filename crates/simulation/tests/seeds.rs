@@ -127,3 +127,14 @@ fn corrupting_node_with_a_full_disk_is_doubted() {
     let violations = run_seed(75_800_773, &Options::default()).violations;
     assert!(violations.is_empty(), "{violations:#?}");
 }
+
+/// `journal/open-bugs/batch-upload-stalls-after-a-loss.md`. This expected failure is not strict,
+/// because any change of timing can make a seed miss its bug.
+#[test]
+fn stalled_batch_upload_may_violate_only_completion() {
+    let options = Options { uses_stripes: true, ..Options::default() };
+    let violations = run_seed(76_109_576, &options).violations;
+    let is_expected = violations.iter().all(|violation| violation.promise == Promise::Completion);
+    assert!(is_expected, "{violations:#?}");
+    println!("{}: {violations:?}", if violations.is_empty() { "xpass" } else { "xfail" });
+}
