@@ -91,7 +91,7 @@ Start with [the main design decisions](design.md). [Assumptions](assumptions.md)
 - [The simulation](simulation.md), and [its checks of scheduling](scheduling-checks.md).
 - [Checks that had been loosened](loosened-checks.md): what each requires now, and why the remaining exceptions hide no promise.
 - [Checks that changed since `c489607`](changed-checks.md): each with its reason, and upgrades on real processes.
-- [The reproduction scripts and the broken builds](final-check.md), with every failure and its cause.
+- [The reproduction scripts and the broken builds](final-check.md), with every failure and its cause, and [the check after the later fixes](check-after-later-fixes.md).
 - [The unreleased work of `02806574`](unreleased-work.md): its promises, open bugs, limits and incomplete features.
 - [Seeds that failed on earlier commits](failing-seeds.md), and their causes.
 - [The history check](history-check.md), and [checks of retention, operations and bills](retention-checks.md).

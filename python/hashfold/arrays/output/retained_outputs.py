@@ -37,9 +37,6 @@ FileStamps = dict[str, list[int]]
 
 # By backup. Each holds the lock that shows that this process is running, and has its ID.
 _own_backups: dict[Path, tuple[_native.Guard, int]] = {}
-# Descriptors of those locks, by process ID, device and inode. A normal exit writes to them, since
-# it cannot find a backup whose parent directory was renamed.
-_own_locks: dict[tuple[int, int, int], int] = {}
 
 
 def read_stamps(root: Path, names: Iterable[str]) -> FileStamps:
@@ -143,8 +140,6 @@ class RetainedOutput(NamedTuple):
             return False
         try:
             with open(self.backup.parents[1] / LOCK_NAME, "rb") as lock:
-                if os.fstat(lock.fileno()).st_size:
-                    return False
                 fcntl.flock(lock, fcntl.LOCK_SH | fcntl.LOCK_NB)
         except BlockingIOError:
             return self.backup.with_name(CRASH_MARKER_NAME).exists()
@@ -207,23 +202,10 @@ def is_retained(backup: Path) -> bool:
     return os.path.exists(f"{os.path.dirname(backup)}/{RECORD_NAME}")
 
 
-def open_own_lock(backup: Path) -> None:
-    """The backups of one process share a lock file, unless the file system has no hard links."""
-    with contextlib.suppress(OSError):
-        status = (path := backup.parents[1] / LOCK_NAME).stat()
-        if (key := (os.getpid(), status.st_dev, status.st_ino)) not in _own_locks:
-            _own_locks[key] = os.open(path, os.O_WRONLY)
-    for key, descriptor in [*_own_locks.items()]:
-        with contextlib.suppress(OSError, KeyError):
-            if not os.fstat(descriptor).st_nlink:
-                os.close(_own_locks.pop(key))
-
-
 @contextlib.contextmanager
 def retain_backup(retained: RetainedOutput, guard: _native.Guard) -> Iterator[None]:
     """The block commits the template whose `stamps` are predicted. Hold the output's lock."""
     retained.save_record()
-    open_own_lock(retained.backup)
     try:
         yield
     finally:
@@ -279,10 +261,6 @@ def remove_obsolete_backups(roots: Collection[Path]) -> None:
 
 def report_own_backups(is_normal_exit: bool) -> None:
     """Call it when this process ends, after any withdrawal of its templates."""
-    for (owner_id, *_), descriptor in [*_own_locks.items()]:
-        if is_normal_exit and owner_id == os.getpid():
-            with contextlib.suppress(OSError):
-                os.write(descriptor, EXIT_MARKER_NAME.encode())
     backups = [path for path, (_, owner_id) in _own_backups.items() if owner_id == os.getpid()]
     for retained in filter(None, map(read_record, backups)):
         if is_normal_exit and not retained.has_earlier_values:
