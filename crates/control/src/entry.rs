@@ -7,7 +7,7 @@ use hashfold_model::{Hash, NodeIndex};
 use serde::{Deserialize, Serialize};
 
 /// Earlier formats have the same layout, and keep the effects that their releases gave them.
-const FORMAT_VERSION: u8 = 7;
+const FORMAT_VERSION: u8 = 8;
 const FIRST_FORMAT_VERSION: u8 = 2;
 
 /// Names a log entry. The order is Raft's "at least as up to date".

@@ -5,7 +5,7 @@
 
 use crate::consensus::{Location, LogUpdate, LogWrite, SavedState};
 use crate::entry::{Payload, flatten_command};
-use crate::migrations::{StateV1, StateV2, StateV3, StateV4, StateV5};
+use crate::migrations::{StateContainer, decode_any_version};
 use crate::restore::RestoreMark;
 use crate::state::State;
 use crate::{Command, ControlError};
@@ -18,7 +18,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 const LOG_NAME: &str = "control-log";
-pub const FORMAT_VERSION: u8 = 6;
+pub const FORMAT_VERSION: u8 = 7;
 /// Earlier releases saved their peers' sync counts only together with another write.
 const FIRST_STAMPED_FORMAT_VERSION: u8 = 4;
 const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -60,30 +60,19 @@ fn encode_record(record: &LogRecord) -> Bytes {
     wire::encode_versioned(FORMAT_VERSION, record).into()
 }
 
-fn decode_record(bytes: &[u8]) -> Result<LogRecord, wire::DecodeError> {
-    match bytes.split_first() {
-        Some((1, body)) => convert_record::<StateV1>(body),
-        Some((2, body)) => convert_record::<StateV2>(body),
-        Some((3, body)) => convert_record::<StateV3>(body),
-        Some((4, body)) => convert_record::<StateV4>(body),
-        Some((5, body)) => convert_record::<StateV5>(body),
-        _ => wire::decode_versioned(FORMAT_VERSION, bytes),
+impl StateContainer for LogRecord {
+    fn decode_layout<S: DeserializeOwned + Into<State>>(
+        body: &[u8],
+    ) -> Result<Self, wire::DecodeError> {
+        Ok(match wire::decode::<LogRecord<S>>(body)? {
+            LogRecord::DiskNonce(nonce) => Self::DiskNonce(nonce),
+            LogRecord::Checkpoint { disk, state } => Self::Checkpoint { disk, state: state.into() },
+            LogRecord::Update(update) => Self::Update(update),
+            LogRecord::Location(location) => Self::Location(location),
+            LogRecord::RestoreMark(mark) => Self::RestoreMark(mark),
+            LogRecord::RecordCounts(counts) => Self::RecordCounts(counts),
+        })
     }
-}
-
-fn convert_record<S: DeserializeOwned + Into<State>>(
-    body: &[u8],
-) -> Result<LogRecord, wire::DecodeError> {
-    Ok(match wire::decode::<LogRecord<S>>(body)? {
-        LogRecord::DiskNonce(nonce) => LogRecord::DiskNonce(nonce),
-        LogRecord::Checkpoint { disk, state } => {
-            LogRecord::Checkpoint { disk, state: state.into() }
-        }
-        LogRecord::Update(update) => LogRecord::Update(update),
-        LogRecord::Location(location) => LogRecord::Location(location),
-        LogRecord::RestoreMark(mark) => LogRecord::RestoreMark(mark),
-        LogRecord::RecordCounts(counts) => LogRecord::RecordCounts(counts),
-    })
 }
 
 /// A full or failing disk only delays `operation`.
@@ -136,7 +125,7 @@ impl LogFile {
         let (mut index, mut location, mut mark) = (None, None, None);
         let (mut record_counts, mut has_peer_restarts) = (None, true);
         for bytes in &recovery.records {
-            let record = decode_record(bytes)
+            let record = decode_any_version::<LogRecord>(bytes)
                 .map_err(|error| ControlError::Storage(format!("{LOG_NAME}: {error}")))?;
             if matches!(record, LogRecord::Checkpoint { .. } | LogRecord::Update(_)) {
                 (record_counts, has_peer_restarts) =

@@ -90,7 +90,7 @@ pub(crate) fn decode_prefix<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T
     split_prefix(bytes).map(|(value, _)| value)
 }
 
-pub(crate) fn strip_version(version: u8, bytes: &[u8]) -> Result<&[u8], DecodeError> {
+pub fn strip_version(version: u8, bytes: &[u8]) -> Result<&[u8], DecodeError> {
     match bytes.split_first() {
         Some((found, body)) if *found == version => Ok(body),
         Some((found, _)) => {

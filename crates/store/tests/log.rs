@@ -139,13 +139,13 @@ fn a_real_directory_is_locked_and_has_a_format_version() {
     assert!(matches!(RealDisk::open(&path), Err(Error::Locked { .. })));
     drop(disk);
     let mut disk = RealDisk::open(&path).unwrap();
-    for earlier_name in (1..6).map(|version| format!("format.hashfold-store-{version}")) {
-        disk.rename_file("format.hashfold-store-6", &earlier_name).unwrap();
+    for earlier_name in (1..7).map(|version| format!("format.hashfold-store-{version}")) {
+        disk.rename_file("format.hashfold-store-7", &earlier_name).unwrap();
         drop(disk);
         disk = RealDisk::open(&path).unwrap();
-        assert_eq!(disk.list_files("format.").unwrap(), ["hashfold-store-6"]);
+        assert_eq!(disk.list_files("format.").unwrap(), ["hashfold-store-7"]);
     }
-    disk.rename_file("format.hashfold-store-6", "format.hashfold-store-7").unwrap();
+    disk.rename_file("format.hashfold-store-7", "format.hashfold-store-8").unwrap();
     drop(disk);
     assert!(matches!(RealDisk::open(&path), Err(Error::UnsupportedFormat { .. })));
 }

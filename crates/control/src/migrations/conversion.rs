@@ -4,7 +4,7 @@ use super::layouts::*;
 use crate::state::{
     DrainState, EarlierStability, Faults, MemberState, Membership, ProvisionalQueue, State,
 };
-use crate::{JobEntry, Tenant};
+use crate::{BackupOrigin, BackupSettings, BackupState, JobEntry, Tenant};
 use hashfold_model::JobId;
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -117,6 +117,27 @@ impl From<StateV5> for State {
     }
 }
 
+impl From<StateV6> for State {
+    fn from(old: StateV6) -> Self {
+        Self {
+            tenant_weights: Arc::new(old.tenant_weights),
+            refs: Arc::new(old.refs),
+            shares: Arc::new(old.shares),
+            backup: Arc::new(old.backup.into()),
+            monthly_credits: Arc::new(old.monthly_credits),
+            clean_job_epochs: Arc::new(old.clean_job_epochs),
+            lineage: Arc::new(old.lineage),
+            quota_versions: Arc::new(old.quota_versions),
+            restart_stamps: Arc::new(old.restart_stamps),
+            arbitrated_faults: Arc::new(old.arbitrated_faults),
+            unlogged_regrant_epochs: old.unlogged_regrant_epochs.map(Arc::new),
+            recovering_holders: Arc::new(old.recovering_holders),
+            generations: Arc::new(old.generations),
+            ..old.version_5.into()
+        }
+    }
+}
+
 impl From<MembershipV1> for Membership {
     fn from(MembershipV1 { version, members, removed, transition }: MembershipV1) -> Self {
         Self { version, members: convert_values(members), removed, transition }
@@ -178,5 +199,30 @@ impl From<StabilityV3> for EarlierStability {
 impl From<DrainStateV3> for DrainState {
     fn from(DrainStateV3 { generation, is_marked, has_handed_off }: DrainStateV3) -> Self {
         Self { generation, is_marked, has_handed_off }
+    }
+}
+
+impl From<BackupStateV6> for BackupState {
+    fn from(BackupStateV6 { version, settings, origin }: BackupStateV6) -> Self {
+        Self { version, settings: settings.map(Into::into), origin: origin.map(Into::into) }
+    }
+}
+
+impl From<BackupSettingsV6> for BackupSettings {
+    fn from(BackupSettingsV6 { destination, is_synchronous }: BackupSettingsV6) -> Self {
+        Self { destination, is_synchronous }
+    }
+}
+
+impl From<BackupOriginV6> for BackupOrigin {
+    fn from(old: BackupOriginV6) -> Self {
+        Self {
+            url: old.url,
+            is_take_over: old.is_take_over,
+            sequence_number: old.sequence_number,
+            manifest_hash: old.manifest_hash,
+            complete_through_ms: old.complete_through_ms,
+            lost_object_count: old.lost_object_count,
+        }
     }
 }

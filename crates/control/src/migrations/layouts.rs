@@ -1,18 +1,22 @@
-//! The frozen layouts of checkpoints 1 to 5.
+//! The frozen layouts of checkpoints 1 to 6.
 //!
 //! Postcard concatenates fields, so a version that only appends fields embeds its predecessor.
 //! Golden bytes pin the layouts of the imported types. Copy such a type here before changing it.
 
 use crate::entry::{Position, Transition};
 use crate::state::retention::Retention;
-use crate::state::{Faults, History, Membership, RestorePoint};
+use crate::state::{
+    Faults, Generations, History, Lineage, Membership, MonthlyCredits, RestorePoint,
+};
 use crate::{Coverage, Fault, JobEnd, JobSpec, JobTotals, NodeDescriptor, Quotas, Token};
+use crate::{Shares, Stamp, TenantRefs};
 use bytes::Bytes;
 use hashfold_model::{
-    Hash, JobId, NodeIndex, Resources, SlowNodes, Stability, StoragePolicy, TenantId,
+    Hash, JobId, NodeIndex, Resources, SlowNodes, Stability, StoragePolicy, TenantId, TenantWeights,
 };
 use serde::Deserialize;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 #[derive(Deserialize)]
 pub struct StateV1 {
@@ -76,6 +80,24 @@ pub struct StateV5 {
     pub(super) refunded_price: u64,
     pub(super) bypassed_holders: BTreeSet<NodeIndex>,
     pub(super) storage_policy: Option<(u64, StoragePolicy)>,
+}
+
+#[derive(Deserialize)]
+pub struct StateV6 {
+    pub(super) version_5: StateV5,
+    pub(super) tenant_weights: TenantWeights,
+    pub(super) refs: BTreeMap<TenantId, Arc<TenantRefs>>,
+    pub(super) shares: Shares,
+    pub(super) backup: BackupStateV6,
+    pub(super) monthly_credits: BTreeMap<TenantId, Arc<MonthlyCredits>>,
+    pub(super) clean_job_epochs: BTreeMap<JobId, BTreeSet<u32>>,
+    pub(super) lineage: Lineage,
+    pub(super) quota_versions: BTreeMap<TenantId, u64>,
+    pub(super) restart_stamps: BTreeMap<NodeIndex, (u32, Stamp)>,
+    pub(super) arbitrated_faults: BTreeSet<Hash>,
+    pub(super) unlogged_regrant_epochs: Option<BTreeMap<TenantId, u64>>,
+    pub(super) recovering_holders: BTreeMap<NodeIndex, u64>,
+    pub(super) generations: Generations,
 }
 
 /// The first fields of versions 1 to 4.
@@ -158,4 +180,27 @@ pub struct DrainStateV3 {
     pub generation: u64,
     pub is_marked: bool,
     pub has_handed_off: bool,
+}
+
+#[derive(Deserialize)]
+pub struct BackupStateV6 {
+    pub version: u64,
+    pub settings: Option<BackupSettingsV6>,
+    pub origin: Option<BackupOriginV6>,
+}
+
+#[derive(Deserialize)]
+pub struct BackupSettingsV6 {
+    pub destination: Bytes,
+    pub is_synchronous: bool,
+}
+
+#[derive(Deserialize)]
+pub struct BackupOriginV6 {
+    pub url: String,
+    pub is_take_over: bool,
+    pub sequence_number: u64,
+    pub manifest_hash: Hash,
+    pub complete_through_ms: u64,
+    pub lost_object_count: Option<u64>,
 }

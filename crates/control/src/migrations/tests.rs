@@ -1,13 +1,11 @@
-//! Decodes golden bytes that the types of commit `c489607` encoded, or of `84dff27` for checkpoint 5.
-//! Never regenerate them.
+//! Decodes golden bytes that the types of commit `c489607` encoded, of `84dff27` for checkpoint 5, or of
+//! `ca8a570d` for checkpoint 6. Never regenerate them.
 
 use super::*;
 use crate::entry::{Position, Transition};
 use crate::record::{Record, Value};
-use crate::state::State;
 use crate::*;
 use hashfold_model::{Evidence, Failure, Handle, Hash, JobId, Kind, Outcome, TenantId, wire};
-use serde::de::DeserializeOwned;
 
 const JOB: JobId = JobId([21; 16]);
 const TENANT: TenantId = TenantId(0);
@@ -19,20 +17,24 @@ const TOTALS: JobTotals = JobTotals {
     price: 35,
 };
 
-fn decode_state<S: DeserializeOwned + Into<State>>(bytes: &[u8]) -> State {
-    wire::decode::<S>(bytes).unwrap().into()
+/// The states of all released versions, from version 1, without their version byte.
+const CHECKPOINTS: [&[u8]; FORMAT_VERSION as usize - 1] = [
+    include_bytes!("golden/checkpoint-1.bin"),
+    include_bytes!("golden/checkpoint-2.bin"),
+    include_bytes!("golden/checkpoint-3.bin"),
+    include_bytes!("golden/checkpoint-4.bin"),
+    include_bytes!("golden/checkpoint-5.bin"),
+    include_bytes!("golden/checkpoint-6.bin"),
+];
+
+fn load_checkpoint(version: u8) -> Vec<u8> {
+    [&[version], CHECKPOINTS[usize::from(version) - 1]].concat()
 }
 
 /// The checkpoints of `first_version` and later.
-fn decode_states(first_version: usize) -> impl Iterator<Item = State> {
-    let states = [
-        decode_state::<StateV1>(include_bytes!("golden/checkpoint-1.bin")),
-        decode_state::<StateV2>(include_bytes!("golden/checkpoint-2.bin")),
-        decode_state::<StateV3>(include_bytes!("golden/checkpoint-3.bin")),
-        decode_state::<StateV4>(include_bytes!("golden/checkpoint-4.bin")),
-        decode_state::<StateV5>(include_bytes!("golden/checkpoint-5.bin")),
-    ];
-    states.into_iter().skip(first_version - 1)
+fn decode_states(first_version: u8) -> impl Iterator<Item = State> {
+    let versions = first_version..FORMAT_VERSION;
+    versions.map(|version| decode_any_version(&load_checkpoint(version)).unwrap())
 }
 
 fn check_job(job: &JobEntry) {
@@ -138,19 +140,98 @@ fn checkpoints_from_version_4_keep_their_history_and_machines() {
 }
 
 #[test]
-fn checkpoint_5_keeps_its_restore_point_changes_and_policy() {
+fn checkpoints_from_version_5_keep_their_restore_point_changes_and_policy() {
     use hashfold_model::{ChangeId, Layout, Resources, SlowResource};
-    let state = decode_states(5).next().unwrap();
-    let point = state.restore_point.unwrap();
-    assert_eq!((point.cluster_id, point.position), (62, Position { term: 63, index: 64 }));
-    assert_eq!(state.membership.members[&6].move_count, 65);
-    assert_eq!(state.capacities[&6], Resources { memory_bytes: 66, disk_bytes: 67 });
-    assert_eq!(state.slow_nodes.0[&6], [SlowResource::Link].into());
-    assert_eq!((state.refunded_price, &*state.bypassed_holders), (68, &[69].into()));
-    let (version, policy) = state.storage_policy.unwrap();
-    assert_eq!((version, policy.min_striped_bytes, policy.uploads), (70, 71, Layout::Stripes));
-    let stability = state.stability.unwrap();
-    assert_eq!(stability.find_change(ChangeId::DiskLoss(7)).unwrap().view_version, 5);
+    for state in decode_states(5) {
+        let point = state.restore_point.unwrap();
+        assert_eq!((point.cluster_id, point.position), (62, Position { term: 63, index: 64 }));
+        assert_eq!(state.membership.members[&6].move_count, 65);
+        assert_eq!(state.capacities[&6], Resources { memory_bytes: 66, disk_bytes: 67 });
+        assert_eq!(state.slow_nodes.0[&6], [SlowResource::Link].into());
+        assert_eq!((state.refunded_price, &*state.bypassed_holders), (68, &[69].into()));
+        let (version, policy) = state.storage_policy.unwrap();
+        assert_eq!((version, policy.min_striped_bytes, policy.uploads), (70, 71, Layout::Stripes));
+        let stability = state.stability.unwrap();
+        assert_eq!(stability.find_change(ChangeId::DiskLoss(7)).unwrap().view_version, 5);
+    }
+}
+
+#[test]
+fn checkpoints_from_version_6_keep_refs_shares_and_limits() {
+    for state in decode_states(6) {
+        assert_eq!(state.tenant_weights.get_weight(TENANT), 72);
+        let (refs, reference) = (&state.refs[&TENANT], state.refs[&TENANT].get_ref("name"));
+        assert_eq!((refs.root_count, reference.last_number, reference.ordinals[&76]), (73, 75, 77));
+        // These types have private fields, whose names only `Debug` shows.
+        assert_eq!(
+            format!("{:?}", state.shares).replace(&format!("{JOB:?}"), "JOB"),
+            "Shares { by_recipient: {TenantId(78): {JOB: Share { owner: TenantId(0), job: JOB, \
+             recipient: TenantId(78), expires_at_ms: Some(79) }}}, by_owner: {TenantId(0): \
+             OwnedShares { revision: 80, jobs: {JOB: SharedJob { recipients: [TenantId(81)], \
+             is_release_deferred: true }} }} }"
+        );
+        assert_eq!(
+            format!("{:?}", state.monthly_credits[&TENANT]),
+            "MonthlyCredits { limit: Some(86), prices: {Month(87, 88): 89} }"
+        );
+        assert_eq!(state.quota_versions[&TENANT], 98);
+    }
+}
+
+#[test]
+fn checkpoints_from_version_6_keep_their_backup() {
+    for state in decode_states(6) {
+        let (settings, origin) = (state.backup.settings.as_ref(), state.backup.origin.as_ref());
+        let (settings, origin) = (settings.unwrap(), origin.unwrap());
+        assert_eq!((state.backup.version, &settings.destination[..]), (82, &b"destination"[..]));
+        assert_eq!((settings.is_synchronous, origin.is_take_over), (true, false));
+        assert_eq!((&origin.url[..], origin.manifest_hash), ("url", Hash([5; 32])));
+        assert_eq!((origin.sequence_number, origin.complete_through_ms), (83, 84));
+        assert_eq!(origin.lost_object_count, Some(85));
+    }
+}
+
+#[test]
+fn checkpoints_from_version_6_keep_epochs_restarts_and_generations() {
+    for state in decode_states(6) {
+        assert_eq!(state.clean_job_epochs[&JOB], [90].into());
+        assert_eq!(
+            format!("{:?}", state.lineage),
+            "Lineage { earlier_restore_points: [RestorePoint { cluster_id: 91, position: \
+             Position { term: 92, index: 93 } }], min_tenant_id: 94, skipped_epochs: \
+             {TenantId(95): SkippedEpochs([96, 97])} }"
+        );
+        let stamp = Stamp { process_nonce: 100, initial_sync_count: 101, sync_count: 102 };
+        assert_eq!(state.restart_stamps[&6], (99, stamp));
+        assert_eq!(*state.arbitrated_faults, [Hash([6; 32])].into());
+        assert_eq!(state.unlogged_regrant_epochs.unwrap()[&TENANT], 103);
+        assert_eq!(state.recovering_holders[&104], 105);
+        assert_eq!(
+            format!("{:?}", state.generations),
+            "Generations { current: 106, last_creation: 107, tenants: {TenantId(0): \
+             TenantGenerations { current: 108, ended: [(109, 110)], empty_epoch_count: 111 }} }"
+        );
+    }
+}
+
+#[test]
+fn backed_up_state_of_every_version_with_backups_is_decoded() {
+    for (version, expected) in (6..).zip(decode_states(6)) {
+        let state = State::decode_portable(&load_checkpoint(version), 400).unwrap();
+        let position = Position { term: 1, index: 401 };
+        assert_eq!(
+            state,
+            State { position, table_index: 401, placement_log_index: 401, ..expected }
+        );
+    }
+}
+
+#[test]
+fn current_version_is_decoded_and_a_later_one_is_refused() {
+    let state = decode_states(FORMAT_VERSION - 1).next().unwrap();
+    let decode_state = |version| decode_any_version(&wire::encode_versioned(version, &state)).ok();
+    assert_eq!(decode_state(FORMAT_VERSION), Some(state.clone()));
+    assert_eq!(decode_state(FORMAT_VERSION + 1), None);
 }
 
 #[test]

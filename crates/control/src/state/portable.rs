@@ -6,6 +6,7 @@ use super::{Membership, State};
 use crate::RetentionStatus;
 use crate::entry::{Applicant, Position};
 use crate::log_file::FORMAT_VERSION;
+use crate::migrations::decode_any_version;
 use bytes::Bytes;
 use hashfold_model::TenantId;
 use hashfold_model::wire::{self, DecodeError};
@@ -60,8 +61,7 @@ impl State {
 
     /// The log continues after `log_index`, because the table's rows and the state refer to entries.
     pub(crate) fn decode_portable(bytes: &[u8], log_index: u64) -> Result<Self, DecodeError> {
-        let (state, index): (Self, _) =
-            (wire::decode_versioned(FORMAT_VERSION, bytes)?, log_index + 1);
+        let (state, index) = (decode_any_version::<Self>(bytes)?, log_index + 1);
         let position = Position { term: 1, index };
         Ok(Self { position, table_index: index, placement_log_index: index, ..state })
     }

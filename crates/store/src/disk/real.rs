@@ -17,14 +17,15 @@ use std::sync::{Arc, OnceLock};
 
 const FORMAT_FILE: &str = "format";
 /// Covers the layout of every file that this crate writes, and of everything stored in them.
-const FORMAT: &str = "hashfold-store-6";
+const FORMAT: &str = "hashfold-store-7";
 /// This release reads these too. Each component converts its own data, and notes its own progress.
-const EARLIER_FORMATS: [&str; 5] = [
+const EARLIER_FORMATS: [&str; 6] = [
     "hashfold-store-1",
     "hashfold-store-2",
     "hashfold-store-3",
     "hashfold-store-4",
     "hashfold-store-5",
+    "hashfold-store-6",
 ];
 
 pub struct RealDisk {
