@@ -3,7 +3,9 @@
 //! A cluster at new addresses is restored from one node's log. So that each node replays its own, the
 //! tests keep the fixtures' ports, each test in its own network namespace.
 
-use crate::common::{Cluster, CommandOutput, Workspace, get_count, get_text, hash_blob};
+use crate::common::{
+    Cluster, CommandOutput, Workspace, get_count, get_text, hash_blob, wait_until,
+};
 use crate::namespace::enter_namespace;
 use hashfold_client::ClusterDirectory;
 use serde::Deserialize;
@@ -14,7 +16,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/upgrade");
-const FORMAT_FILE: &str = "format.hashfold-store-6";
+const FORMAT_FILE: &str = "format.hashfold-store-7";
 
 /// Declares a module for each release and its number of nodes, with a test for each check.
 macro_rules! declare_release_tests {
@@ -55,8 +57,14 @@ declare_release_tests!(
     release_437c4ec: ("437c4ec", 7),
     release_a405c0b: ("a405c0b", 7),
     release_c489607: ("c489607", 7),
-    release_84dff27: ("84dff27", 16)
+    release_84dff27: ("84dff27", 16),
+    release_ca8a570d: ("ca8a570d", 16)
 );
+
+#[test]
+fn refs_shares_and_monthly_limits_of_ca8a570d_keep_their_effects() {
+    run_check("ca8a570d", 16, check_refs_and_shares);
+}
 
 /// The contents of `expected.json`. A token's name is `None` for the operator.
 #[derive(Deserialize)]
@@ -65,6 +73,9 @@ struct Expected {
     queries: Vec<Query>,
     uploads: Vec<Upload>,
     graphs: Vec<SucceededGraph>,
+    /// Empty before `ca8a570d`.
+    #[serde(default)]
+    owners: Vec<Owner>,
     /// The records of `wait`.
     unfinished_job: Vec<Value>,
 }
@@ -89,6 +100,19 @@ struct Upload {
 struct SucceededGraph {
     token: String,
     path: String,
+}
+
+/// A tenant with the ref `audit/sum`, and two jobs that it shares with `recipient`.
+#[derive(Deserialize)]
+struct Owner {
+    name: String,
+    recipient: String,
+    /// Only version 2 of the ref retains it. Version 3 is deleted.
+    ref_hash: String,
+    shared_job: String,
+    /// Its release waits for the end of its share.
+    deferred_job: String,
+    deferred_hash: String,
 }
 
 struct Fixture {
@@ -279,10 +303,41 @@ fn check_first_start(fixture: Fixture) {
     assert_eq!(fixture.count_admitted_nodes(), 0);
     for index in 0..fixture.node_count {
         // An earlier release starts only on a directory with its own file or without any `format.*`.
-        for name in (1..=5).map(|version| format!("format.hashfold-store-{version}")) {
+        for name in (1..=6).map(|version| format!("format.hashfold-store-{version}")) {
             assert!(!fixture.get_store_path(index).join(name).exists());
         }
         assert!(fixture.get_store_path(index).join(FORMAT_FILE).exists());
+    }
+}
+
+fn check_refs_and_shares(fixture: Fixture) {
+    fixture.cluster.restart();
+    assert_eq!(fixture.expected.owners.len(), 2);
+    for owner @ Owner { name, recipient, ref_hash, .. } in &fixture.expected.owners {
+        let record = fixture.run_command(name, &["delete", ref_hash]).expect_status(2);
+        assert_eq!(record.get_last_record()["status"], "kept");
+        let arguments = ["ref", "set", "audit/sum", ref_hash, "--if-version", "2"];
+        assert_eq!(fixture.expect_record(name, &arguments)["version"], 4);
+
+        let status = fixture.expect_record(recipient, &["status", &owner.shared_job]);
+        let copy = format!("{name}-attachments");
+        let arguments = ["get", get_text(&status, "attachments"), "-o", &copy];
+        fixture.run_command(recipient, &arguments).expect_status(0);
+        let script = fixture.cluster.workspace.read_file(&format!("{copy}/script"));
+        assert_eq!(script, format!("{name} script").as_bytes());
+
+        let arguments = ["run", &format!("{name}-shared.jsonl"), "--budget", "1000000001"];
+        let refusal = fixture.run_command(name, &arguments).expect_status(2);
+        assert!(refusal.stderr.contains("month"), "{}", refusal.stderr);
+
+        fixture.run_command(recipient, &["get", &owner.deferred_hash]).expect_status(0);
+        let arguments = ["unshare", &owner.deferred_job, "--with", recipient];
+        fixture.run_command(name, &arguments).expect_status(0);
+    }
+    for Owner { name, deferred_hash, .. } in &fixture.expected.owners {
+        wait_until("the deferred release", || {
+            fixture.run_command(name, &["get", deferred_hash]).status == Some(2)
+        });
     }
 }
 

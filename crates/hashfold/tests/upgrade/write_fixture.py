@@ -45,6 +45,7 @@ class FixtureWriter:
         self.queries: list[Record] = []
         self.graphs: list[Record] = []
         self.uploads: list[Record] = []
+        self.owners: list[Record] = []
 
     def run_command(self, token: str | None, *arguments: str, status: int = 0) -> list[Record]:
         environment = {"HASHFOLD_CLUSTER": "cluster", "HASHFOLD_FIRST_PORT": str(FIRST_PORT)}
@@ -181,6 +182,55 @@ class FixtureWriter:
         self.add_query(f"{name}-auditor", "put", f"{name}/blob", status=2)
         self.add_query(f"{name}-revoked", "jobs", status=2)
 
+    def write_refs_and_shares(self, name: str) -> None:
+        """Gives the tenant `name`-owner refs and limits, and shares its jobs with `name`-recipient."""
+        owner, recipient = f"{name}-owner", f"{name}-recipient"
+        for tenant in [owner, recipient]:
+            self.create_token(tenant, tenant, "submitter")
+        limits = ["--weight", "7", "--monthly-credits", "1000000000"]
+        self.run_command(None, "tenant", "set-quotas", owner, *limits)
+        write_file(f"{owner}/script", f"{owner} script")
+        options = ["--attach", f"{owner}/script", "--label", name, "--priority", "high"]
+        jobs, results = {}, {}
+        for kind in ["shared", "deferred", "unshared", "released"]:
+            step = create_step("step", f"sum {len(name)}000 {len(kind) + len(jobs) * 10}")
+            path = write_graph(f"{owner}-{kind}", step)
+            result, *_, status = self.run_command(owner, "run", path, *options)
+            jobs[kind], results[kind] = status["job"], result
+        for kind in ["shared", "deferred", "unshared"]:
+            expiry = ["--expire-after", "100y"] if kind == "shared" else []
+            self.run_command(owner, "share", jobs[kind], "--with", recipient, *expiry)
+        self.run_command(owner, "unshare", jobs["unshared"], "--with", recipient)
+
+        # After the release, only version 2 retains its object. No later version gets the number 3.
+        for kind in ["shared", "released", "unshared"]:
+            self.run_command(owner, "ref", "set", "audit/sum", results[kind]["result"])
+        self.run_command(owner, "ref", "delete", "audit/sum@3")
+        for kind in ["deferred", "released"]:
+            self.run_command(owner, "release", jobs[kind])
+
+        borrowed = {"name": "borrowed", "hash": results["shared"]["result"]}
+        path = write_graph(recipient, borrowed, create_step("next", "increment", "borrowed"))
+        self.add_query(recipient, "wait", self.run_command(recipient, "run", path)[-1]["job"])
+        for tenant in [owner, recipient]:
+            self.add_query(tenant, "shares")
+            self.add_query(tenant, "ref", "list")
+            self.add_query(tenant, "usage")
+            self.add_query(tenant, "wait", jobs["shared"])
+        self.add_query(owner, "ref", "log", "audit/sum")
+        self.add_query(recipient, "lookup", results["deferred"]["computation"])
+        self.add_query(recipient, "status", jobs["unshared"], status=2)
+        self.owners.append(
+            {
+                "name": owner,
+                "recipient": recipient,
+                "ref_hash": results["released"]["result"],
+                "shared_job": jobs["shared"],
+                "deferred_job": jobs["deferred"],
+                "deferred_hash": results["deferred"]["result"],
+            }
+        )
+
     def write_waiver(self) -> None:
         """Runs new steps while a minority is down, so that some have no reachable claims."""
         self.create_token("waived", "waived", "submitter")
@@ -222,19 +272,26 @@ class FixtureWriter:
         # The uploads named `large` become stripes.
         self.run_command(None, "cluster", "storage-policy", "--min-striped-size", "1MiB")
         self.write_history("checkpointed")
+        self.write_refs_and_shares("checkpointed")
         self.fill_control_log()
         self.write_history("logged")
+        self.write_refs_and_shares("logged")
         self.add_query(None, "receipt-key")
         self.add_query(None, "tenant", "list")
         for query in self.queries:
             token, arguments, status = query["token"], query["arguments"], query["status"]
             query["records"] = self.run_command(token, *arguments, status=status)
+            for record in query["records"]:
+                # It depends on the date of the test.
+                record.pop("current_month_price", None)
         job = self.start_unfinished_job()
         for node in self.run_command(None, "cluster", "status"):
             os.kill(node["pid"], signal.SIGKILL)
         self.run_command(None, "cluster", "down")
         ignored = shutil.ignore_patterns("compiled", "logs", "run")
         shutil.copytree(".", "../fixture", ignore=ignored)
+        # It has the temporary directory's path. The tests write their own.
+        write_file("../fixture/cluster/origin", "")
 
         # The job's result and price are those that the release itself goes on to give.
         self.run_command(None, "cluster", "up", "--nodes", str(NODE_COUNT))
@@ -243,6 +300,7 @@ class FixtureWriter:
             "queries": self.queries,
             "uploads": self.uploads,
             "graphs": self.graphs,
+            "owners": self.owners,
             "unfinished_job": self.run_command("unfinished", "wait", job),
         }
         write_file("../fixture/expected.json", json.dumps(expected, indent=1))
