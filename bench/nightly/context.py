@@ -6,7 +6,9 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
+from typing import Any
 
+from barrier import receive_values, send_value
 from layout import Api, Layout, wait_until
 
 START_TIMEOUT_SECONDS = 300
@@ -22,13 +24,16 @@ class Context:
     state_directory: Path
     output_directory: Path
 
-    def get_collector_port(self, weight: str) -> int:
-        """A fast host's next manifest must not reach the previous upload's collector."""
-        return self.layout.first_port - (1 if weight == "heavy" else 2)
+    def get_collector_port(self) -> int:
+        return self.layout.first_port - 1
 
-    def list_workload_arguments(self, weight: str) -> list[str]:
-        work = self.layout.heavy_work if weight == "heavy" else 0
-        return ["audit", *self.layout.workload_arguments, "--work", str(work)]
+    def gather_values(self, value: Any = None) -> list[Any]:
+        """Returns the other hosts' values on the driver, once every host has called this."""
+        address = self.layout.driver, self.layout.first_port - 2
+        if self.host == self.layout.driver:
+            return receive_values(address[1], len(self.layout.hosts))
+        send_value(address, value)
+        return []
 
     def wait_until_ready(self, indexes: Iterable[int]) -> None:
         def is_ready(index: int) -> bool:

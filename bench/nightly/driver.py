@@ -2,13 +2,16 @@
 
 import json
 import re
+import statistics
 import time
 from collections.abc import Sequence
 
+from cases import Case
 from context import START_TIMEOUT_SECONDS, Context
 from layout import GATEWAY_INDEXES, Record, wait_until
 
 IDLE_SECONDS = 20
+HARDWARE_FILE_NAME = "hardware.json"
 COUNTERS = ["cpu_seconds", "peer_connections", "peer_writes", "peer_sent_messages"]
 COUNTERS += ["peer_received_messages", "peer_sent_bytes", "peer_received_bytes"]
 
@@ -52,8 +55,29 @@ class Driver:
         with (self.context.output_directory / "results.jsonl").open("a") as results:
             print(line, file=results)
 
-    def get_manifest_directory(self, weight: str) -> str:
-        return str(self.context.state_directory / f"manifests-{weight}")
+    def get_manifest_directory(self, case: Case) -> str:
+        return str(self.context.state_directory / f"manifests-{case.name}")
+
+    def record_hardware(self) -> None:
+        """The first barrier starts the measurement of the links."""
+        self.context.gather_values()
+        hosts = self.context.gather_values()
+        record: Record = {"phase": "hardware"}
+        for name in hosts[0]:
+            rates = sorted(round(host[name]) for host in hosts)
+            record[name] = {
+                "min": rates[0],
+                "median": statistics.median_low(rates),
+                "max": rates[-1],
+            }
+        (self.context.state_directory / HARDWARE_FILE_NAME).write_text(json.dumps(record))
+        self.print_record(record)
+
+    def read_median_rate(self, name: str) -> int:
+        path = self.context.state_directory / HARDWARE_FILE_NAME
+        if not path.exists():
+            raise SystemExit(f"{path} is missing; run the phase `hardware` first")
+        return int(json.loads(path.read_text())[name]["median"])
 
     def wait_for_cluster(self) -> None:
         start_time = time.monotonic()
@@ -79,19 +103,23 @@ class Driver:
 
         wait_until(is_marked, f"{up_count} nodes or fewer to be up", START_TIMEOUT_SECONDS)
 
-    def collect_manifests(self, weight: str) -> None:
+    def collect_manifests(self, case: Case) -> None:
+        link_seconds = case.upload_link_bytes / self.read_median_rate("link_bytes_per_second")
         start_time = time.monotonic()
-        arguments = ["collect", "--listen", f"0.0.0.0:{self.context.get_collector_port(weight)}"]
+        arguments = ["collect", "--listen", f"0.0.0.0:{self.context.get_collector_port()}"]
         arguments += ["--shard-count", str(len(self.layout.hosts))]
-        arguments += ["--manifests", self.get_manifest_directory(weight)]
+        arguments += ["--manifests", self.get_manifest_directory(case)]
         self.context.run_benchmark(arguments, GATEWAY_INDEXES)
-        self.print_record({"phase": "upload", "seconds": round(time.monotonic() - start_time, 1)})
+        times = {"seconds": time.monotonic() - start_time, "limit_seconds": link_seconds}
+        times = {name: round(seconds, 1) for name, seconds in times.items()}
+        self.print_record({"phase": "upload", "case": case.name, **times})
 
-    def run_job(self, phase: str, weight: str, gateway_indexes: Sequence[int]) -> Record:
+    def run_job(self, phase: str, case: Case, gateway_indexes: Sequence[int]) -> Record:
         """Runs the graph with a new salt, and checks every answer."""
-        arguments = [*self.context.list_workload_arguments(weight), "--cold-only"]
-        arguments += ["--manifests", self.get_manifest_directory(weight)]
-        arguments += ["--salt", str(time.time_ns()), "--disk-bandwidth", "216MB"]
+        link_seconds = case.run_link_bytes / self.read_median_rate("link_bytes_per_second")
+        arguments = [*case.arguments, "--cold-only", "--salt", str(time.time_ns())]
+        arguments += ["--manifests", self.get_manifest_directory(case)]
+        arguments += ["--disk-bandwidth", str(self.read_median_rate("read_bytes_per_second"))]
         arguments += ["--nodes", str(self.layout.node_count)]
         arguments += ["--slots", str(self.layout.slot_count)]
         if phase == "protect":
@@ -111,8 +139,9 @@ class Driver:
         (self.context.output_directory / f"{run['job']}.json").write_text(json.dumps(timeline))
         return {
             "phase": phase,
-            "weight": weight,
+            "case": case.name,
             "makespan_seconds": round(run["makespan_seconds"], 2),
+            "limit_seconds": round(max(run["roofline_seconds"], link_seconds), 2),
             **{name: run[name] for name in ("job", "execution_count", "transferred_bytes")},
             **summarize_timeline(timeline, run["makespan_seconds"]),
         }
@@ -124,11 +153,11 @@ class Driver:
             "worker": self.layout.node_count // 2,
         }
 
-    def measure_job(self, weight: str) -> None:
+    def measure_job(self, case: Case) -> None:
         """Like `run_job`, with the work of the leader, the coordinator and one worker."""
         roles = self.find_roles()
         before = {role: self.api.read_metrics(index) for role, index in roles.items()}
-        record = self.run_job("run", weight, GATEWAY_INDEXES[:1])
+        record = self.run_job("run", case, GATEWAY_INDEXES[:1])
         for role, index in roles.items():
             record[role] = summarize_usage(before[role], self.api.read_metrics(index))
         self.print_record(record)

@@ -31,8 +31,10 @@ class Layout:
     node_count: int
     slot_count: int
     first_port: int
-    workload_arguments: list[str]
+    step_count: int
+    data_bytes: int
     heavy_work: int
+    node_arguments: list[str]
 
     def write_file(self, path: Path) -> None:
         path.write_text(json.dumps(asdict(self)))

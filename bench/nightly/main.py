@@ -2,7 +2,8 @@
 """Measures the nightly graph on a cluster of real machines. See docs/benchmark.md.
 
 `configure` writes a directory to copy to every host. Each other phase is started on all hosts at
-once, with the same arguments except --host, and ends when it has ended on all of them.
+once, with the same arguments except --host, and ends when it has ended on all of them. So one
+command can run several phases.
 """
 
 import argparse
@@ -10,8 +11,10 @@ import socket
 import subprocess
 from pathlib import Path
 
+from cases import CASE_NAMES, create_case
 from context import Context
 from driver import Driver
+from hardware import drop_page_cache
 from layout import DEDICATED_NODE_COUNT, GATEWAY_INDEXES, Api, Layout
 from server import Server
 
@@ -34,25 +37,32 @@ def create_parser() -> argparse.ArgumentParser:
     add_option("--driver", required=True, help="the host that submits jobs; 4 cores are enough")
     add_option("--node-count", type=int, help="default: one node for each host")
     add_option("--slots", type=int, default=1, help="of each node")
-    add_option("--first-port", type=int, default=7400, help="the driver listens on the two before")
+    add_option("--first-port", type=int, default=7400, help="the hosts also use the three before")
     add_option("--steps", type=int, help=f"default: {STEPS_PER_NODE} for each node")
     add_option("--data-bytes", type=int, help=f"default: {BYTES_PER_NODE} for each node")
     add_option("--heavy-work", type=int, default=3500, help="--work of the heavy graph")
+    add_option("--node-argument", action="append", default=[], help="of `hashfold node`")
 
+    add_phase("hardware", help="measure the links and disks, for the limits")
+    add_phase("drop-caches", help="empty the page caches; needs root")
     add_phase("start", help="start the nodes that do not run")
     add_phase("idle", help="measure the CPU time of an idle leader and worker")
     upload = add_phase("upload", help="upload the inputs, and evaluate the graph natively")
     run = add_phase("run", help="run the graph with new salts")
     for phase in upload, run:
-        phase.add_argument("weight", choices=["light", "heavy"])
-    add_phase("protect", help="run the light graph, and pack its inputs")
+        phase.add_argument("case", choices=CASE_NAMES)
+    protect = add_phase("protect", help="pack a graph's inputs, and run it")
     add_phase("latency", help="run one-step jobs")
     failover = add_phase(
         "failover", help="run the heavy graph; kill its coordinator and the leader"
     )
     minority = add_phase("minority", help="run the heavy graph; stop the largest minority")
-    churn = add_phase("churn", help="run the light graph while 4%% of the nodes are down")
+    churn = add_phase("churn", help="run a graph while 4%% of the nodes are down")
     churn.add_argument("--seconds", type=float, default=90, help="for which nodes are down")
+    for phase in protect, churn:
+        phase.add_argument("case", choices=CASE_NAMES, nargs="?", default="light")
+    for phase in failover, minority:
+        phase.set_defaults(case="heavy")
     for phase in run, failover, churn:
         phase.add_argument("--repeats", type=int, default=3)
     for phase in failover, minority:
@@ -70,8 +80,6 @@ def write_configuration(arguments: argparse.Namespace) -> None:
         )
     if len({*hosts, arguments.driver}) <= len(hosts):
         raise SystemExit("--hosts and --driver must not repeat a host")
-    workload_arguments = ["--steps", str(arguments.steps or STEPS_PER_NODE * node_count)]
-    workload_arguments += ["--data-size", str(arguments.data_bytes or BYTES_PER_NODE * node_count)]
     command = [arguments.binaries / "hashfold", "cluster", "create-credentials"]
     subprocess.run([*command, arguments.configuration], check=True, stdout=subprocess.DEVNULL)
     layout = Layout(
@@ -80,45 +88,53 @@ def write_configuration(arguments: argparse.Namespace) -> None:
         node_count=node_count,
         slot_count=arguments.slots,
         first_port=arguments.first_port,
-        workload_arguments=workload_arguments,
+        step_count=arguments.steps or STEPS_PER_NODE * node_count,
+        data_bytes=arguments.data_bytes or BYTES_PER_NODE * node_count,
         heavy_work=arguments.heavy_work,
+        node_arguments=arguments.node_argument,
     )
     layout.write_file(arguments.configuration / "layout.json")
 
 
 def run_driver_phase(driver: Driver, arguments: argparse.Namespace) -> None:
     match arguments.phase:
+        case "hardware":
+            driver.record_hardware()
         case "start":
             driver.wait_for_cluster()
         case "idle":
             driver.measure_idle_nodes()
         case "upload":
-            driver.collect_manifests(arguments.weight)
+            driver.collect_manifests(arguments.case)
         case "run":
             for _ in range(arguments.repeats):
-                driver.measure_job(arguments.weight)
+                driver.measure_job(arguments.case)
         case "protect":
-            driver.print_record(driver.run_job("protect", "light", GATEWAY_INDEXES[:1]))
+            driver.print_record(driver.run_job("protect", arguments.case, GATEWAY_INDEXES[:1]))
         case "latency":
             driver.measure_latency()
         case "failover":
             for _ in range(arguments.repeats):
-                driver.print_record(driver.run_job("failover", "heavy", GATEWAY_INDEXES))
+                driver.print_record(driver.run_job("failover", arguments.case, GATEWAY_INDEXES))
                 driver.wait_for_cluster()
         case "churn":
             driver.wait_for_down_nodes()
             for _ in range(arguments.repeats):
-                driver.print_record(driver.run_job("churn", "light", GATEWAY_INDEXES[:1]))
+                driver.print_record(driver.run_job("churn", arguments.case, GATEWAY_INDEXES[:1]))
         case "minority":
-            driver.print_record(driver.run_job("minority", "heavy", GATEWAY_INDEXES))
+            driver.print_record(driver.run_job("minority", arguments.case, GATEWAY_INDEXES))
 
 
 def run_server_phase(server: Server, arguments: argparse.Namespace) -> None:
     match arguments.phase:
+        case "hardware":
+            server.measure_hardware()
+        case "drop-caches":
+            drop_page_cache()
         case "start":
             server.start_nodes()
         case "upload":
-            server.upload_shard(arguments.weight)
+            server.upload_shard(arguments.case)
         case "failover":
             server.kill_coordinators_and_leaders(arguments.delay_seconds, arguments.repeats)
         case "churn":
@@ -145,10 +161,13 @@ def main() -> None:
     )
     api = Api(layout, arguments.configuration.resolve())
     context = Context(layout, api, arguments.host, *directories)
+    if "case" in arguments:
+        arguments.case = create_case(arguments.case, layout)
     if arguments.host == layout.driver:
         run_driver_phase(Driver(context), arguments)
     else:
         run_server_phase(Server(context), arguments)
+    context.gather_values()
 
 
 if __name__ == "__main__":

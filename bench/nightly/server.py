@@ -12,7 +12,9 @@ from datetime import UTC, datetime
 from functools import partial
 from pathlib import Path
 
+from cases import Case
 from context import Context
+from hardware import measure_disk, measure_link
 from layout import CHURN_INTERVAL_SECONDS, GATEWAY_INDEXES, Record, wait_until
 
 EVENT_PATTERN = re.compile("elected leader|stepped down|changing the liveness|panicked|ERROR")
@@ -69,6 +71,7 @@ class Server:
             subprocess.run([*permit_command, self.api.credentials_directory], check=False)
         command = [binary, "node"]
         command += [word for name, value in options.items() for word in (f"--{name}", str(value))]
+        command += self.layout.node_arguments
         environment = {"HASHFOLD_LOG": "warn,hashfold=info,hashfold_node::jobs=debug", **os.environ}
         with self.get_log_path(index).open("a") as log:
             process = subprocess.Popen(
@@ -98,11 +101,18 @@ class Server:
         for index in indexes:
             shutil.rmtree(self.get_node_directory(index), ignore_errors=True)
 
-    def upload_shard(self, weight: str) -> None:
+    def measure_hardware(self) -> None:
+        rates = measure_disk(self.context.state_directory / "disk-probe")
+        index = self.layout.hosts.index(self.context.host)
+        port = self.layout.first_port - 3
+        rates |= measure_link(self.layout.hosts, index, port, self.context.gather_values)
+        self.context.gather_values(rates)
+
+    def upload_shard(self, case: Case) -> None:
         shard = f"{self.layout.hosts.index(self.context.host)}/{len(self.layout.hosts)}"
-        collector = f"{self.layout.driver}:{self.context.get_collector_port(weight)}"
+        collector = f"{self.layout.driver}:{self.context.get_collector_port()}"
         arguments = ["--shard", shard, "--collector", collector]
-        arguments += ["--batch-size", "256MiB", *self.context.list_workload_arguments(weight)]
+        arguments += ["--batch-size", case.batch_size, *case.arguments]
         # A saturated node may miss its client's probes. A repetition sends only what is missing.
         for _ in range(UPLOAD_ATTEMPT_COUNT - 1):
             with suppress(SystemExit):

@@ -1,7 +1,7 @@
 //! Evaluates a graph natively, which yields the expected results and the cost of the work itself.
 //!
-//! A value is dropped after its last use, and inputs are generated when they are opened, so memory
-//! grows only with the live intermediates.
+//! A value is dropped after its last use, and inputs and their parts are generated when they are opened,
+//! so memory grows only with the other live intermediates.
 
 use crate::graph::{Action, Night, Operand, Partition};
 use crate::sandboxed;
@@ -80,8 +80,12 @@ impl<'a> Checker<'a> {
         let graph = &night.graph;
         let mut use_counts = vec![0; graph.steps.len()];
         let mut kernel_step_counts = HashMap::new();
-        for (step, &is_changed) in graph.steps.iter().zip(&night.is_step_changed) {
-            step.iterate_dependencies().for_each(|index| use_counts[index] += 1);
+        for (index, (step, &is_changed)) in
+            graph.steps.iter().zip(&night.is_step_changed).enumerate()
+        {
+            if graph.find_input_part(index).is_none() {
+                step.iterate_dependencies().for_each(|used| use_counts[used] += 1);
+            }
             if let Some(kernel) = step.get_kernel() {
                 *kernel_step_counts.entry(kernel).or_default() += u64::from(is_changed);
             }
@@ -125,7 +129,8 @@ impl<'a> Checker<'a> {
         mut evaluation: Evaluation,
     ) -> Result<Evaluation> {
         let mut remaining_use_counts = HashMap::new();
-        for level in levels {
+        for mut level in levels {
+            level.retain(|index| self.night.graph.find_input_part(*index).is_none());
             let evaluate_step = |&index: &usize| {
                 crate::check_interruption()?;
                 self.evaluate_step(index, &evaluation.values)
@@ -165,7 +170,12 @@ impl<'a> Checker<'a> {
         };
 
         let load_operand = |position: usize| match *step.operands.get(position)? {
-            Operand::Step(used) => Some(values.get(&used)?[0].clone()),
+            Operand::Step(used) => match self.night.graph.find_input_part(used) {
+                Some((input, part_index, part_count)) => {
+                    Some(self.night.graph.inputs[input].generate_part(part_index, part_count))
+                }
+                None => Some(values.get(&used)?[0].clone()),
+            },
             Operand::Input(input) => Some(self.generate_input(input)),
         };
         let module = self.night.graph.inputs[step.module];
@@ -179,6 +189,7 @@ impl<'a> Checker<'a> {
         }
         cost.native_time = cost.native_time.mul_f64(self.time_factor);
         let (output_hash, cost) = (step.is_output.then_some(hash), is_changed.then_some(cost));
+        let value = if self.use_counts[index] > 0 { value } else { Value::new() };
         Ok(StepResult { index, value, output_hash, cost })
     }
 
@@ -220,6 +231,7 @@ pub fn run_natively(
         Source::ShapeModule(variant) => {
             shape_kernels::run_kernel(variant, arguments.split(' '), &mut environment)?
         }
+        Source::Toolbox => concatenate_inputs(&mut environment)?,
         _ => benchmark_kernels::run_kernel(arguments.split(' '), &mut environment)?,
     }
     let NativeEnvironment { operand_bytes, loading_time, output, entries, .. } = environment;
@@ -228,6 +240,15 @@ pub fn run_natively(
     let native_time = read_thread_cpu_time() - initial_cpu_time - loading_time;
     let result_bytes = blobs.iter().map(|blob| blob.len() as u64).sum();
     Ok((blobs, hashes[0], StepCost { native_time, wasm_time: None, operand_bytes, result_bytes }))
+}
+
+fn concatenate_inputs(environment: &mut NativeEnvironment<'_>) -> io::Result<()> {
+    let mut index = 0;
+    while let Ok(input) = environment.open_input(index) {
+        environment.write_output(input.get_ref())?;
+        index += 1;
+    }
+    Ok(())
 }
 
 struct NativeEnvironment<'a> {

@@ -67,6 +67,9 @@ impl Driver<'_> {
     fn run_workload(&self, workload: &Workload, binaries: &[impl AsRef<Path>]) -> Result<()> {
         let Options { seed, upload, run, cluster, .. } = self.options;
         let mut nights = workload.build_nights(*seed)?;
+        for night in &mut nights {
+            night.graph.is_uploaded_with_steps = !upload.without_graph;
+        }
         let description = format!("{} with seed {seed}", serde_json::to_string(workload)?);
         if let Some(shard) = upload.shard {
             let cluster = self.open_cluster(binaries[0].as_ref(), &nights, None)?;

@@ -66,6 +66,8 @@ pub struct Graph {
     pub module_count: usize,
     pub shared_input_count: usize,
     pub partitions: Vec<Partition>,
+    /// Whether an upload describes the steps that read its inputs.
+    pub is_uploaded_with_steps: bool,
 }
 
 impl Default for Graph {
@@ -83,6 +85,7 @@ impl Graph {
             module_count,
             shared_input_count,
             partitions: vec![],
+            is_uploaded_with_steps: true,
         }
     }
 
@@ -149,6 +152,21 @@ impl Graph {
             self.partitions.last().map_or(self.shared_input_count, |last| last.inputs.end);
         let (inputs, steps) = (first_input..self.inputs.len(), self.get_final_steps());
         self.partitions.push(Partition { inputs, steps });
+    }
+
+    /// For a selection from the kernel `split` of an input: that input, the part and the part count.
+    pub fn find_input_part(&self, index: usize) -> Option<(usize, usize, usize)> {
+        let Step { action: Action::Select(part_index), operands, .. } = &self.steps[index] else {
+            return None;
+        };
+        let [Operand::Step(directory)] = operands[..] else { return None };
+        let Step { action: Action::DirectoryKernel(arguments), operands, .. } =
+            &self.steps[directory]
+        else {
+            return None;
+        };
+        let [Operand::Input(input)] = operands[..] else { return None };
+        Some((input, *part_index, arguments.strip_prefix("split ")?.parse().ok()?))
     }
 
     pub fn get_final_steps(&self) -> Range<usize> {

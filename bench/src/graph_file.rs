@@ -53,6 +53,9 @@ pub fn write_upload_batch(
     for &index in inputs {
         writeln!(file, r#"{{"name":"{0}","file":"{0}"}}"#, Operand::Input(index))?;
     }
+    if !graph.is_uploaded_with_steps {
+        return Ok(file.flush()?);
+    }
     for module in (0..graph.module_count).filter(|module| !inputs.contains(module)) {
         writeln!(file, r#"{{"name":"{}","text":""}}"#, Operand::Input(module))?;
     }

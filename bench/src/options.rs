@@ -179,6 +179,9 @@ pub struct UploadOptions {
     /// Size of the source files that exist at one time.
     #[arg(long, global = true, default_value = "1GiB")]
     pub batch_size: ByteSize,
+    /// Uploads the inputs alone, so that their placement cannot follow the steps.
+    #[arg(long, global = true)]
+    pub without_graph: bool,
     /// Uploads and evaluates only part INDEX/COUNT of the workload, saves its manifest, and exits.
     #[arg(long, global = true)]
     pub shard: Option<Shard>,

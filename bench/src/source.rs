@@ -5,6 +5,7 @@ use bytes::Bytes;
 use std::sync::LazyLock;
 
 const MODULE: &[u8] = include_bytes!("../../procedures/modules/benchmark.wasm");
+const TOOLBOX: &[u8] = include_bytes!("../../procedures/modules/toolbox.wasm");
 
 macro_rules! include_shape_modules {
     ($($variant:literal)*) => {
@@ -26,6 +27,8 @@ static SAMPLES: LazyLock<Vec<f32>> = LazyLock::new(|| {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Source {
     Module,
+    /// The example module, whose operation `concatenate` is the only one that a workload uses.
+    Toolbox,
     /// The module of this variant of the shapes' kernel.
     ShapeModule(u32),
     /// `f32` values, uniform from `minimum` to `maximum`.
@@ -83,7 +86,7 @@ fn collect_bytes<T: bytemuck::Pod + Send>(values: impl Iterator<Item = T>) -> By
 impl Source {
     pub fn get_size(&self) -> u64 {
         (match *self {
-            Self::Module | Self::ShapeModule(_) => self.generate_bytes().len(),
+            Self::Module | Self::Toolbox | Self::ShapeModule(_) => self.generate_bytes().len(),
             Self::Uniform { length, .. } | Self::Chunk { length, .. } => length * size_of::<f32>(),
             Self::Snapshot { cell_count, .. } => {
                 size_of::<Packing>() + cell_count * size_of::<Cell>()
@@ -91,14 +94,22 @@ impl Source {
         }) as u64
     }
 
+    /// One of `part_count` equal parts of a `Uniform` source, as the kernel `split` writes it.
+    pub fn generate_part(&self, part_index: usize, part_count: usize) -> Bytes {
+        let Self::Uniform { seed, length, minimum, maximum } = *self else {
+            panic!("{self:?} cannot be generated in parts");
+        };
+        let [start, end] = [part_index, part_index + 1].map(|index| length / part_count * index);
+        let generate_value = |index| minimum + (maximum - minimum) * sample_uniform(seed, index);
+        collect_bytes((start as u64..end as u64).map(generate_value))
+    }
+
     pub fn generate_bytes(&self) -> Bytes {
         match *self {
             Self::Module => Bytes::from_static(MODULE),
             Self::ShapeModule(variant) => Bytes::from_static(SHAPE_MODULES[variant as usize]),
-            Self::Uniform { seed, length, minimum, maximum } => collect_bytes(
-                (0..length as u64)
-                    .map(|index| minimum + (maximum - minimum) * sample_uniform(seed, index)),
-            ),
+            Self::Toolbox => Bytes::from_static(TOOLBOX),
+            Self::Uniform { .. } => self.generate_part(0, 1),
             Self::Chunk { seed, index, length } => {
                 let start = (seed % 65521 + index * 7919) as usize % (SAMPLES.len() - length);
                 let shift = index as f32 * 1e-5 + sample_uniform(seed, 0);

@@ -72,10 +72,13 @@ fn every_shape_matches_the_native_evaluation() {
         ("chain --steps 50", 50),
         ("reduce --inputs 40", 1),
         ("reduce --inputs 40 --fan-in 8", 7),
+        ("reduce --inputs 40 --input-size 8KiB --fan-in 8 --without-graph", 7),
         ("reduce --inputs 120 --input-size 200KiB", 1),
         ("broadcast --steps 20 --input-size 3MiB", 20),
         ("broadcast --steps 200 --input-size 20MiB", 200),
         ("broadcast --steps 20 --input-size 3MiB --work 10", 20),
+        ("broadcast --steps 20 --input-size 3MiB --read-all", 20),
+        ("all-to-all --splits 12 --merges 5 --concatenate", 17),
         ("all-to-all --splits 10 --merges 5", 15),
     ] {
         let records = cluster.run_bench(arguments);

@@ -94,6 +94,9 @@ pub struct BroadcastParameters {
     /// take about 0.4 s. Without it, the input's holders finish before other nodes have a copy.
     #[arg(long)]
     work: Option<u32>,
+    /// Makes each step read the whole input.
+    #[arg(long, conflicts_with = "work")]
+    read_all: bool,
 }
 
 impl BroadcastParameters {
@@ -101,14 +104,17 @@ impl BroadcastParameters {
         let mut graph = Graph::default();
         let array = graph.add_shared_input(describe_array(seed, 0, self.input_size.as_u64()));
         let stride = self.input_size.as_u64() as usize / size_of::<f32>() / self.steps.get();
-        let regridding = (self.work)
-            .map(|work| (work, graph.add_shared_input(describe_array(seed, 1, FIELD_SIZE))));
+        let field = (self.work.is_some() || self.read_all)
+            .then(|| graph.add_shared_input(describe_array(seed, 1, FIELD_SIZE)));
         for index in 0..self.steps.get() {
-            match regridding {
-                Some((work, field)) => {
+            match (field, self.work) {
+                (Some(field), Some(work)) => {
                     graph.add_kernel(format!("regrid {} {work}", index * stride), &[field, array])
                 }
-                None => graph.add_kernel(format!("element {index}"), &[array]),
+                (Some(weights), None) => {
+                    graph.add_kernel(format!("regions {index}"), &[array, array, weights])
+                }
+                (None, _) => graph.add_kernel(format!("element {index}"), &[array]),
             };
             graph.mark_last_step_as_output();
             graph.end_partition();
@@ -126,21 +132,33 @@ pub struct AllToAllParameters {
     /// Size of the entry that one merge selects from one split.
     #[arg(long, default_value = "4KiB")]
     entry_size: ByteSize,
+    /// Makes a merge concatenate its entries instead of adding them, so that the outputs are as
+    /// large as the inputs.
+    #[arg(long)]
+    concatenate: bool,
 }
 
 impl AllToAllParameters {
     pub fn build_graph(&self, seed: u64) -> Graph {
-        let mut graph = Graph::default();
+        let toolbox = self.concatenate.then_some(Source::Toolbox);
+        let mut graph = Graph::new([Source::Module].into_iter().chain(toolbox).collect());
         let merge_count = self.merges.get();
         let input_size = self.entry_size.as_u64().max(1).next_multiple_of(4) * merge_count as u64;
-        let arrays = add_arrays(&mut graph, seed, self.splits.get(), input_size);
         let split = Action::DirectoryKernel(format!("split {merge_count}"));
-        let directories: Vec<Operand> =
-            arrays.into_iter().map(|array| graph.add_step(split.clone(), vec![array])).collect();
+        let add_split = |index| {
+            let array = graph.add_input(describe_array(seed, index, input_size));
+            let directory = graph.add_step(split.clone(), vec![array]);
+            graph.end_partition();
+            directory
+        };
+        let directories: Vec<Operand> = (0..self.splits.get()).map(add_split).collect();
         for entry in 0..merge_count {
             let select_entry = |&directory| graph.add_step(Action::Select(entry), vec![directory]);
             let entries: Vec<Operand> = directories.iter().map(select_entry).collect();
-            graph.add_variadic_kernel("sum", &entries);
+            match self.concatenate {
+                true => graph.add_module_step(1, Action::Kernel("concatenate".into()), entries),
+                false => graph.add_variadic_kernel("sum", &entries),
+            };
             graph.mark_last_step_as_output();
         }
         graph
