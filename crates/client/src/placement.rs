@@ -13,7 +13,7 @@ use hashfold_model::{
     ClusterView, Graph, Hash, Location, Map, NodeIndex, NodeList, Position, ScaleOptions,
 };
 use hashfold_scheduler::{
-    Planner, PlanningState, Topology, ValueId, WorkerCapacity, list_home_nodes,
+    Planner, PlanningState, Topology, ValueId, WorkerCapacity, estimate_home_bytes, list_home_nodes,
 };
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
@@ -30,6 +30,10 @@ const SHARD_BYTES: u64 = 256 << 20;
 const RUNS_PER_HOME: u64 = RUNS_PER_NODE / MIN_HOME_COUNT;
 /// More runs balance the load better. Fewer runs keep more of a reduction on one node.
 const RUNS_PER_NODE: u64 = 16;
+/// But a run has this many objects, up to `MAX_LARGE_RUN_WEIGHT`, since neighbouring files are
+/// usually read together, and moving a large one costs more than its step.
+const MIN_RUN_OBJECT_COUNT: u64 = 16;
+const MAX_LARGE_RUN_WEIGHT: u64 = 1 << 30;
 /// What an object costs besides its bytes.
 const OBJECT_WEIGHT: u64 = 4096;
 const MIN_RUN_WEIGHT: u64 = 64 << 10;
@@ -143,41 +147,58 @@ fn select_home_workers(
     mut workers: Vec<WorkerCapacity>,
     first_index: usize,
     (step_count, objects): (usize, &[LocalObject]),
+    home_bytes: u64,
 ) -> Vec<WorkerCapacity> {
     let size_bytes: u64 = objects.iter().map(|object| object.handle.size).sum();
     let min_count = get_min_home_count(workers.len());
-    let count = size_bytes.div_ceil(SHARD_BYTES / min_count).max(min_count) as usize;
+    let count = match home_bytes > SHARD_BYTES / min_count {
+        true => size_bytes.div_ceil(home_bytes).max(1),
+        false => size_bytes.div_ceil(SHARD_BYTES / min_count).max(min_count),
+    };
     workers.rotate_left(first_index);
-    workers.truncate(count.max(step_count / HOME_STEP_COUNT));
+    workers.truncate((count as usize).max(step_count / HOME_STEP_COUNT));
     workers.sort_unstable_by_key(|worker| worker.node);
     workers
 }
 
-/// The homes of those of `objects` that few steps of `graph` name.
+#[derive(Default)]
+struct Homes {
+    /// For the objects that few steps name.
+    nodes: Map<Hash, NodeIndex>,
+    /// The weight that a home takes even if its share is less.
+    min_weight: u64,
+}
+
 fn plan_homes(
     graph: &Graph,
     objects: &[LocalObject],
     view: &ClusterView,
     first_node: NodeIndex,
-) -> Map<Hash, NodeIndex> {
+) -> Homes {
     let members = list_home_nodes(view).into_iter().filter_map(|node| view.find_member(node));
     let workers: Vec<_> =
         members.map(|m| WorkerCapacity { node: m.index, slot_count: m.slot_count }).collect();
-    let mut homes = Map::default();
-    if workers.is_empty() {
-        return homes;
-    }
+    let Some(slot_count) = workers.iter().map(|worker| worker.slot_count).min() else {
+        return Homes::default();
+    };
     let handles: Map<Hash, _> = objects.iter().map(|o| (o.handle.hash, o.handle)).collect();
     let describe = |hash| Some(Location { handle: *handles.get(hash)?, holders: NodeList::new() });
     let state = UnplacedObjects(graph.objects().iter().map(describe).collect());
     let outputs = graph.labels().iterate_outputs().map(|label| label.step);
     let topology = Topology::new(graph, &outputs.collect::<Vec<_>>());
     let first_index = workers.partition_point(|worker| worker.node < first_node);
+    let home_bytes = estimate_home_bytes(graph, &topology, &state, slot_count);
+    let mut homes = Homes { nodes: Map::default(), min_weight: home_bytes };
     let planner = Planner {
         graph,
         topology: &topology,
         state: &state,
-        workers: &select_home_workers(workers, first_index, (topology.order().len(), objects)),
+        workers: &select_home_workers(
+            workers,
+            first_index,
+            (topology.order().len(), objects),
+            home_bytes,
+        ),
         first_node,
         policy: Default::default(),
         max_gatherer_count: 0,
@@ -188,7 +209,7 @@ fn plan_homes(
             if let Some(location) =
                 state.find_location(value).filter(|_| !topology.is_shared(value))
             {
-                homes.entry(location.handle.hash).or_insert(node);
+                homes.nodes.entry(location.handle.hash).or_insert(node);
             }
         }
     }
@@ -226,7 +247,7 @@ fn split_runs<'a>(
 /// Returns a position for each of `objects`, which are blobs.
 fn plan_positions(
     objects: &[LocalObject],
-    homes: &Map<Hash, NodeIndex>,
+    homes: &Homes,
     view: &ClusterView,
     first_node: NodeIndex,
 ) -> Vec<Position> {
@@ -240,12 +261,13 @@ fn plan_positions(
     let total_weight: u64 = objects.iter().map(get_weight).sum();
     let node_weight = total_weight / nodes.len() as u64;
     let shard_home_weight = total_weight.min(SHARD_BYTES) / get_min_home_count(nodes.len());
-    let home_weight = MIN_HOME_WEIGHT.max(node_weight.max(shard_home_weight) / 4 * 5);
+    let home_weight =
+        MIN_HOME_WEIGHT.max(node_weight.max(shard_home_weight).max(homes.min_weight) / 4 * 5);
 
     let mut residents: BTreeMap<NodeIndex, (Vec<usize>, u64)> = BTreeMap::new();
     let (mut others, mut overflows) = (Vec::new(), BTreeMap::<NodeIndex, Vec<usize>>::new());
     for (index, object) in objects.iter().enumerate() {
-        let Some(home) = homes.get(&object.handle.hash) else {
+        let Some(home) = homes.nodes.get(&object.handle.hash) else {
             others.push(index);
             continue;
         };
@@ -273,7 +295,11 @@ fn plan_positions(
         }
         indexes.iter().for_each(|index| positions[*index] = position);
     };
+    let mean_weight = total_weight / objects.len().max(1) as u64;
+    let long_run_weight = (MIN_RUN_OBJECT_COUNT * mean_weight).clamp(1, MAX_LARGE_RUN_WEIGHT);
+    let runs_per_node = node_weight.div_ceil(long_run_weight).clamp(1, RUNS_PER_NODE);
     let run_weights = (MIN_RUN_WEIGHT.max(node_weight / RUNS_PER_NODE), node_weight);
+    let unplanned_weights = (MIN_RUN_WEIGHT.max(node_weight / runs_per_node), node_weight);
     // A node's runs from all shards should be as many as those from one upload.
     let run_count =
         (RUNS_PER_NODE * residents.len() as u64 / nodes.len() as u64).max(RUNS_PER_HOME);
@@ -286,7 +312,7 @@ fn plan_positions(
     let overflow_weights = (MIN_HOME_WEIGHT.max(node_weight / RUNS_PER_NODE), node_weight);
     let overflow_runs =
         overflows.values().flat_map(|indexes| split_runs(objects, indexes, overflow_weights));
-    for run in overflow_runs.chain(split_runs(objects, &others, run_weights)) {
+    for run in overflow_runs.chain(split_runs(objects, &others, unplanned_weights)) {
         let Reverse((load, rank)): &mut Reverse<(u64, usize)> =
             &mut loads.peek_mut().expect("there is a node");
         *load += run.1;
@@ -360,9 +386,21 @@ mod tests {
     }
 
     #[test]
+    fn neighbouring_large_files_share_a_home_and_the_load_is_even() {
+        let view = create_view(96);
+        let positions = place_objects(&create_objects(2000, 64 << 20, 1), None, &view);
+        let homes = Vec::from_iter(positions.iter().map(|at| view.select_holders(*at)[0]));
+        let run_count = homes.chunk_by(|first, second| first == second).count();
+        assert!(run_count <= 2 * 96, "{run_count} runs");
+        let count_files = |node| homes.iter().filter(|home| **home == node).count();
+        assert!((0..96).map(count_files).all(|count| (11..=22).contains(&count)));
+    }
+
+    #[test]
     fn inputs_beyond_the_share_of_their_home_stay_in_long_runs() {
         let (view, objects) = (create_view(100), create_objects(1000, 156 << 10, 1));
-        let homes = objects.iter().map(|object| (object.handle.hash, 7)).collect();
+        let nodes = objects.iter().map(|object| (object.handle.hash, 7)).collect();
+        let homes = Homes { nodes, min_weight: 0 };
         let positions = plan_positions(&objects, &homes, &view, draw_first_node(&objects, &view));
         let holders: Vec<_> = positions.iter().map(|at| view.select_holders(*at)[0]).collect();
         assert_eq!(holders.chunk_by(|first, second| first == second).count(), 8);

@@ -41,7 +41,8 @@ pub use partition::{
 };
 pub use placement::{DiskShortage, WaitReason};
 pub use planner::{
-    PlacementPolicy, Plan, Planner, PlanningState, WorkerCapacity, may_need_gatherer,
+    PlacementPolicy, Plan, Planner, PlanningState, WorkerCapacity, estimate_home_bytes,
+    may_need_gatherer,
 };
 pub use progress::{
     AdoptedWorker, Blocker, CheckPurpose, ComputationRecord, FaultVisibility, Inheritance,

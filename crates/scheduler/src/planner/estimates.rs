@@ -2,7 +2,7 @@
 
 use super::PlanningState;
 use crate::{Topology, ValueId};
-use hashfold_model::{Edge, Graph, Operation, Selector, StepIndex};
+use hashfold_model::{CHUNK_BYTES, Edge, Graph, Operation, Selector, StepIndex};
 
 /// The time of an application apart from its reads, which take 1 ns a byte.
 const APPLICATION_NS: u64 = 1_000_000;
@@ -20,6 +20,14 @@ pub(super) struct Estimate {
     pub level: u32,
     /// For a planned selection, the value at the start of its chain of selections.
     pub source: Option<ValueId>,
+}
+
+/// The bytes that a step is expected to read.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Reads {
+    /// Of the inputs that have few consumers.
+    pub own_bytes: u64,
+    pub shared_bytes: u64,
 }
 
 /// Indexed by step. A step that is not planned has no cost and level 0.
@@ -64,6 +72,30 @@ impl Estimates {
         }
     }
 
+    pub fn estimate_reads(
+        &self,
+        graph: &Graph,
+        topology: &Topology,
+        state: &impl PlanningState,
+        step: StepIndex,
+    ) -> Reads {
+        let iterate_inputs = |is_shared: bool| {
+            iterate_data_inputs(graph, step)
+                .filter(move |(edge, value)| {
+                    edge.is_readable() && topology.is_shared(*value) == is_shared
+                })
+                .map(|(_, value)| (value, self.estimate_size(state, value)))
+        };
+        let own_bytes: u64 = iterate_inputs(false).map(|(_, size)| size).sum();
+        // A step usually reads the part of a large reference that matches its own data. Counting all
+        // of it would make steps look equally long, whatever the sizes of their own inputs.
+        let estimate_part = |(value, size): (ValueId, u64)| {
+            let even_part = size / u64::from(topology.count_consumers(value));
+            size.min(own_bytes.max(even_part).max(CHUNK_BYTES))
+        };
+        Reads { own_bytes, shared_bytes: iterate_inputs(true).map(estimate_part).sum() }
+    }
+
     fn estimate_step(
         &self,
         graph: &Graph,
@@ -85,14 +117,11 @@ impl Estimates {
             let source = Some(self.find_source(value));
             return Estimate { cost_ns: BUILT_IN_NS, output_bytes, level, source };
         }
-        let (mut read_bytes, mut output_bytes) = (0u64, MIN_OUTPUT_BYTES);
-        for (edge, value) in iterate_data_inputs(graph, step) {
-            let size = self.estimate_size(state, value);
-            read_bytes += if edge.is_readable() { size } else { 0 };
-            if !topology.is_shared(value) {
-                output_bytes = output_bytes.max(size / 4 * 3);
-            }
-        }
+        let unshared = iterate_data_inputs(graph, step).filter(|(_, v)| !topology.is_shared(*v));
+        let sizes = unshared.map(|(_, value)| self.estimate_size(state, value) / 4 * 3);
+        let output_bytes = sizes.fold(MIN_OUTPUT_BYTES, u64::max);
+        let reads = self.estimate_reads(graph, topology, state, step);
+        let read_bytes = reads.own_bytes + reads.shared_bytes;
         let base_ns =
             if matches!(operation, Operation::Apply(_)) { APPLICATION_NS } else { BUILT_IN_NS };
         let cost_ns = base_ns + read_bytes.min(MAX_VALUE_BYTES);

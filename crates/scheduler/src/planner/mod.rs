@@ -7,6 +7,7 @@ mod chains;
 mod estimates;
 mod gatherers;
 mod holders;
+mod home_size;
 mod placement;
 mod ranking;
 #[cfg(test)]
@@ -16,6 +17,7 @@ use crate::{Topology, ValueId};
 use estimates::Estimates;
 pub use gatherers::may_need_gatherer;
 use hashfold_model::{Graph, Location, NodeIndex, NodeList, StepIndex};
+pub use home_size::estimate_home_bytes;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum PlacementPolicy {

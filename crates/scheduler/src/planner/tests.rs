@@ -313,6 +313,21 @@ fn inputs_without_a_live_holder_are_spread_evenly_and_read_by_one_worker_each() 
     assert_eq!(nodes, [[0; 2], [1; 2], [2; 2], [3; 2]]);
 }
 
+#[test]
+fn a_large_reference_does_not_move_steps_from_homes_with_equal_bytes() {
+    let (mut scenario, mut steps) = (Scenario::default(), Vec::new());
+    let reference = scenario.add_input(400 * MEGABYTE, &[0]);
+    for home in 0..8 {
+        let size_factor = if home < 6 { 8 } else { 1 };
+        for _ in 0..64 / size_factor {
+            let input = scenario.add_input(size_factor * 16 * MEGABYTE, &[home]);
+            steps.push((scenario.add_step(&[input, reference]), home));
+        }
+    }
+    let choices = scenario.plan(8, 1);
+    assert!(steps.iter().all(|(step, home)| choices.get_node(*step) == *home));
+}
+
 /// Like the sampled checks of a job, which all avoid the compiler of their module.
 struct AvoidedNode([NodeIndex; 1]);
 
