@@ -64,6 +64,8 @@ proof. With cached entries, 2,368 exchanges had no absent chunk, 1,484 of them w
 
 ## Dask
 
+The withdrawal of templates, which this and the later sections describe, was [replaced by a refusal](templates.md).
+
 A pickled staged store writes to the same staging directory, and leaves a record there of each chunk that it reads or deletes. The commit is
 the graph's last task.
 

@@ -8,6 +8,6 @@
 
 **Fix.** The call records a hash of the region's values in each such chunk. If the chunk has changed, the commit requires those values, or its own.
 
-**Cost.** The call reads those chunks once. A later write that stores the earlier values again in a shared chunk leaves no trace, and is [still overwritten](../open-bugs/deferred-region-overwrites-equal-values.md).
+**Cost.** The call reads those chunks once. A later write that stores the earlier values again in a shared chunk leaves no trace, and is [still overwritten](deferred-writes-over-existing-data.md).
 
 **Test.** `test_deferred_region_is_refused_after_a_write_to_its_part_of_a_shared_chunk`.

@@ -8,7 +8,7 @@
 
 **Fix.** A template is pending while the program holds the returned object, and has a record beside the copy of the earlier output. A watchdog process reads a pipe
 from the program. At its end, it withdraws the pending templates that are unchanged, the newest first. An uncaught exception does so in the program. Dropping or pickling
-the object, or a normal exit, makes the template final. [Two cases remain](../open-bugs/killed-deferred-write-leaves-template.md).
+the object, or a normal exit, makes the template final. [Two cases remain](deferred-writes-over-existing-data.md).
 
 **Cost.** One idle Python process for each program with such a write, and a second listing of the output. After a kill, readers see the template until the watchdog has imported the package.
 

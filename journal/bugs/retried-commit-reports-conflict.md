@@ -7,7 +7,7 @@
 **Cause.** The task kept no record of its commit, and took that for another writer's.
 
 **Fix.** It leaves a marker before the commit. A conflict after an interrupted attempt is a `HashfoldError` that says that the write may have been committed.
-The call [still fails](../open-bugs/repeated-commit-task-fails.md), which the manual allows for a write that leaves the whole new output.
+The call [still fails](deferred-writes-over-existing-data.md), which the manual allows for a write that leaves the whole new output.
 
 **Cost.** One empty file for each deferred write.
 

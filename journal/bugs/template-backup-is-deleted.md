@@ -9,7 +9,7 @@ after the next write in that directory.
 
 **Fix.** A template that replaces values first makes the copy durable in `.hashfold-earlier-*`, with a record of its Dask variables' files. Nothing removes a directory with
 that record, until a write of that output finds one of those variables written. A program that ends before then prints where the copy is. `open_dataset` refuses the
-unfilled template unless its program is running or has ended normally. Other readers [still get the template](../open-bugs/killed-deferred-write-leaves-template.md).
+unfilled template unless its program is running or has ended normally. Other readers [still get the template](deferred-writes-over-existing-data.md).
 
 **Cost.** Such a call syncs the earlier files once. If only programs without this package fill the template, the copy takes disk space until the next write of that
 output with the package. A worker that its pool kills counts as crashed. `open_dataset` lists each input's directory once more.

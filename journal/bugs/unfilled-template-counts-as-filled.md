@@ -7,7 +7,7 @@
 **Cause.** Any changed file under a Dask variable counted as filling it.
 
 **Fix.** The record has the inodes of the arrays' directories, and changed metadata in the same directories fills nothing. An append with this package to a crashed program's
-unfilled template is refused. An append by another program still counts as filling it, and so does [a new variable of a NetCDF file](../open-bugs/killed-deferred-write-leaves-template.md).
+unfilled template is refused. An append by another program still counts as filling it, and so does [a new variable of a NetCDF file](deferred-writes-over-existing-data.md).
 
 **Cost.** A store whose Dask variables another program replaces by fill values alone stays refused if the file system reuses their inodes, until the backup is deleted.
 

@@ -23,7 +23,7 @@ class UnknownObjectsError(InvalidInputError):
 
 
 class ExistingStoreError(InvalidInputError, FileExistsError):
-    """A write would change a plain Zarr store in a bucket, which is written only once."""
+    """A write would change a plain store in a bucket, or existing data with `compute=False`."""
 
 
 class ConcurrentWriteError(HashfoldError):

@@ -179,7 +179,7 @@ def test_netcdf_write_keeps_links_modes_and_variables(lazy: xr.Dataset, tmp_path
     lazy[["tas"]].to_netcdf(path)
     path.chmod(0o640)
     link.symlink_to(path)
-    lazy[["pr"]].to_netcdf(link, mode="a", compute=False).compute()
+    lazy[["pr"]].to_netcdf(link, mode="a")
     assert link.is_symlink()
     assert path.stat().st_mode & 0o777 == 0o640
     xr.testing.assert_equal(xr.load_dataset(path), SERIES)

@@ -146,7 +146,7 @@ def test_refused_deferred_write_changes_no_store_object(data: xr.Dataset, is_ses
     data.to_zarr(store)
     later = (data * 200).assign(pr=xr.Variable("x", [3.0, 4.0]).chunk(1))
     options: Any = {"mode": "w", "compute": False, "consolidated": False}
-    with expect_refusal(match="cannot represent"):
+    with expect_refusal(match="cannot represent" if is_session else "already has data"):
         later.assign(data).assign(big=("x", [1, 300])).to_zarr(
             store, encoding={"big": {"dtype": "i1"}}, **options
         )

@@ -25,7 +25,6 @@ BUG_VERDICT = "verdict: bug shown"
 STRICT_SCRIPTS = {
     "budget-does-not-bound-work",
     "endless-step-delays-other-tenant",
-    "killed-deferred-write-leaves-template",
     "missing-values-make-store-unreadable",
     "restore-forks-returned-result",
 }

@@ -69,21 +69,6 @@ fn create_staging_directory(python: Python<'_>, target: PathBuf) -> PyResult<(Pa
 }
 
 #[pyfunction]
-fn create_backup_directory(python: Python<'_>, target: PathBuf) -> PyResult<(PathBuf, Guard)> {
-    let staging = python
-        .detach(|| commit::StagingDirectory::create_backup(&target))
-        .map_err(convert_error)?;
-    Ok((staging.get_staged_path(), Guard::new(staging)))
-}
-
-#[pyfunction]
-fn retain_backup(python: Python<'_>, staged_path: PathBuf, record: String) -> PyResult<()> {
-    python
-        .detach(|| commit::StagingDirectory::retain_backup(&staged_path, record.as_bytes()))
-        .map_err(convert_error)
-}
-
-#[pyfunction]
 fn lock_output(python: Python<'_>, path: PathBuf) -> PyResult<Guard> {
     loop {
         match python.detach(|| commit::OutputLock::acquire(&path)) {
@@ -94,23 +79,18 @@ fn lock_output(python: Python<'_>, path: PathBuf) -> PyResult<Guard> {
 }
 
 #[pyfunction]
-#[pyo3(signature = (outputs, replaced_paths, metadata_paths, expected_versions, listed_paths = vec![]))]
 fn commit_outputs(
     python: Python<'_>,
     outputs: Vec<(PathBuf, PathBuf)>,
     replaced_paths: Vec<PathBuf>,
     metadata_paths: Vec<PathBuf>,
     expected_versions: HashMap<PathBuf, Option<VersionTuple>>,
-    listed_paths: Vec<PathBuf>,
 ) -> PyResult<Guard> {
     let policies = replaced_paths.into_iter().map(|path| (path, MergePolicy::Remove)).collect();
     let convert_tuple = |(inode, size_bytes, modified)| FileVersion { inode, size_bytes, modified };
     let versions =
         expected_versions.into_iter().map(|(path, item)| (path, item.map(convert_tuple)));
-    let preconditions = Preconditions {
-        versions: versions.collect(),
-        listed_paths: listed_paths.into_iter().collect(),
-    };
+    let preconditions = Preconditions { versions: versions.collect() };
     let commit = Commit { outputs, policies, metadata_paths, preconditions };
     python.detach(|| commit.publish()).map(Guard::new).map_err(convert_error)
 }
@@ -138,8 +118,6 @@ fn is_absent_entry(path: PathBuf) -> bool {
 pub fn add_bindings(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<Guard>()?;
     module.add_function(wrap_pyfunction!(commit_outputs, module)?)?;
-    module.add_function(wrap_pyfunction!(create_backup_directory, module)?)?;
-    module.add_function(wrap_pyfunction!(retain_backup, module)?)?;
     module.add_function(wrap_pyfunction!(create_staging_directory, module)?)?;
     module.add_function(wrap_pyfunction!(is_absent_entry, module)?)?;
     module.add_function(wrap_pyfunction!(link_tree, module)?)?;

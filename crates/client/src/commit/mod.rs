@@ -145,13 +145,10 @@ impl Commit {
     fn publish_by(&self, method: Method) -> MethodResult<RetiredEntries> {
         let plan = Plan::create(self, method == Method::Exchange)?;
         let sources = self.outputs.iter().map(|(source, _)| &**source);
-        // A restored backup may have symbolic links, whose targets need not exist.
+        // The target of a symbolic link need not exist.
         let list_files = |source| list_tree(source, |file_type| !file_type.is_symlink());
         let trees = sources.filter(|source| source.exists()).map(list_files);
         sync_paths(&trees.collect::<Result<Vec<_>>>()?.concat())?;
-        for change in &plan.changes {
-            self.preconditions.check_listing(change, &change.target)?;
-        }
         let mut retired = RetiredEntries::default();
         let result = plan.create_directories().map_err(MethodError::Failed);
         let result = result.and_then(|()| match (method, &plan.changes[..]) {

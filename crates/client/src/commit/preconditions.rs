@@ -3,8 +3,6 @@
 //! That program takes no lock, so a check before the commit point only avoids a needless change.
 //! The decisive one follows it, and examines the entries that the commit has replaced.
 
-use super::file_system::join_path;
-use super::foreign_changes::Snapshot;
 use super::plan::Change;
 use super::{CommitError, Result, WithPath};
 use crate::FileVersion;
@@ -47,13 +45,11 @@ pub(super) fn find_version(path: &Path) -> Result<Option<FileVersion>> {
 pub struct Preconditions {
     /// The expected version of each file. `None` is an absent one.
     pub versions: Map<PathBuf, Option<FileVersion>>,
-    /// At or below these paths, the commit replaces no file that `versions` lacks.
-    pub listed_paths: Set<PathBuf>,
 }
 
 impl Preconditions {
     pub(super) fn is_empty(&self) -> bool {
-        self.versions.is_empty() && self.listed_paths.is_empty()
+        self.versions.is_empty()
     }
 
     /// A file may also be one of `copies`, which the commit has made of checked files.
@@ -91,18 +87,6 @@ impl Preconditions {
         }
     }
 
-    /// `earlier` is the present path of the entry that `change` replaces.
-    pub(super) fn check_listing(&self, change: &Change, earlier: &Path) -> Result<()> {
-        if !change.unresolved_target.ancestors().any(|path| self.listed_paths.contains(path)) {
-            return Ok(());
-        }
-        Snapshot::read(earlier)?.0.keys().try_for_each(|name| {
-            let path = join_path(&change.unresolved_target, name);
-            let is_met = self.versions.contains_key(&path) || join_path(earlier, name).is_symlink();
-            is_met.then_some(()).ok_or_else(|| CommitError::from_concurrent_change(&path))
-        })
-    }
-
     /// Call it after the commit point, with the present path of each change's earlier entry.
     pub(super) fn check_replaced_entries(
         &self,
@@ -127,7 +111,6 @@ impl Preconditions {
                 Some(metadata) if metadata.is_symlink() => Ok(()),
                 metadata => self.check_version(path, metadata.as_ref().map(Into::into), copies),
             }
-        })?;
-        replaced.par_iter().try_for_each(|(change, earlier)| self.check_listing(change, earlier))
+        })
     }
 }

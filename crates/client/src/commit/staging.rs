@@ -1,8 +1,8 @@
 //! The hidden directory in which an output is built.
 
 use super::file_system::{
-    Duplicate, get_mount_id, get_parent, is_writable, link_tree, list_entries, list_tree,
-    run_in_pool, sync_parents, sync_paths,
+    Duplicate, get_mount_id, get_parent, is_writable, link_tree, list_entries, run_in_pool,
+    sync_parents,
 };
 use super::journal::{Journal, is_absent_entry, is_journal, resolve_output};
 use super::locks::{LOCK_NAME, LockedDirectory, is_output_lock, strip_name_prefix};
@@ -17,10 +17,8 @@ use std::sync::{Arc, Weak};
 use std::{fs, io};
 
 const STAGING_PREFIX: &str = ".hashfold-download-";
-/// Of a staging directory that holds the earlier version of its target.
+/// Of the backups that earlier releases kept beside a template. Only their user deletes them.
 const BACKUP_PREFIX: &str = ".hashfold-earlier-";
-/// While it exists beside the staged path, a backup outlasts its process.
-const RETENTION_RECORD_NAME: &str = "retention.json";
 /// It has the target's permissions, so that new entries inherit its group and its default ACL.
 const CONTENTS_NAME: &str = "0";
 
@@ -46,25 +44,6 @@ pub struct StagingDirectory {
 impl StagingDirectory {
     /// Creates it on the file system of `target` if possible, and `target`'s parent if necessary.
     pub fn create(target: &Path) -> Result<Self> {
-        Self::create_with_prefix(target, STAGING_PREFIX)
-    }
-
-    /// One that nothing removes while it has the record of [`Self::retain_backup`].
-    pub fn create_backup(target: &Path) -> Result<Self> {
-        Self::create_with_prefix(target, BACKUP_PREFIX)
-    }
-
-    /// Makes the backup at `staged_path` durable, and then writes or replaces its `record`.
-    pub fn retain_backup(staged_path: &Path, record: &[u8]) -> Result<()> {
-        let directory = get_parent(get_parent(staged_path));
-        let mut paths = list_tree(directory, |file_type| !file_type.is_symlink())?;
-        paths.push(get_parent(directory).into());
-        run_in_pool(|| sync_paths(&paths))?;
-        let path = staged_path.with_file_name(RETENTION_RECORD_NAME);
-        crate::write_private_file(&path, record).with_path(&path)
-    }
-
-    fn create_with_prefix(target: &Path, prefix: &str) -> Result<Self> {
         let target = resolve_output(target)?;
         let parent = get_parent(&target);
         create_durable_directory(parent)?;
@@ -83,7 +62,8 @@ impl StagingDirectory {
         if target.exists() {
             candidates.push(std::env::temp_dir());
         }
-        let create_in = |parent| LockedDirectory::create_with_shared_lock(parent, prefix, &target);
+        let create_in =
+            |parent| LockedDirectory::create_with_shared_lock(parent, STAGING_PREFIX, &target);
         let directory = create_in(&candidates[0]).or_else(|error| {
             candidates[1..].iter().find_map(|parent| create_in(parent).ok()).ok_or(error)
         })?;
@@ -127,7 +107,7 @@ impl StagingDirectory {
 
 impl Drop for StagingDirectory {
     fn drop(&mut self) {
-        if let Some(directory) = self.directory.take().filter(|item| !is_retained(&item.path)) {
+        if let Some(directory) = self.directory.take() {
             directory.remove_directory();
         }
     }
@@ -157,23 +137,17 @@ pub fn list_output_names(directory: &Path) -> Result<Vec<OsString>> {
 
 /// Whether `path` belongs to a commit, and so is no part of an output or of an upload.
 pub fn is_internal_entry(path: &Path) -> bool {
-    find_staging_prefix(path).is_some() || is_journal(path) || is_output_lock(path)
+    [STAGING_PREFIX, BACKUP_PREFIX].iter().any(|prefix| is_staging_directory(path, prefix))
+        || is_journal(path)
+        || is_output_lock(path)
 }
 
-/// `None` if `path` is no staging directory.
-fn find_staging_prefix(path: &Path) -> Option<&'static str> {
+fn is_staging_directory(path: &Path, prefix: &str) -> bool {
     // Earlier releases kept replaced files as `backup-INDEX`.
     let is_own_name = |name: &str| {
         name == LOCK_NAME || name.trim_start_matches("backup-").parse::<usize>().is_ok()
     };
-    [STAGING_PREFIX, BACKUP_PREFIX]
-        .into_iter()
-        .find(|item| is_directory_of(path, item, is_own_name))
-}
-
-fn is_retained(directory: &Path) -> bool {
-    strip_name_prefix(directory, BACKUP_PREFIX).is_some()
-        && directory.join(CONTENTS_NAME).join(RETENTION_RECORD_NAME).try_exists().unwrap_or(true)
+    is_directory_of(path, prefix, is_own_name)
 }
 
 /// Checks the entries too, so that a user's file or directory with such a name is kept.
@@ -192,9 +166,8 @@ pub(super) fn is_directory_of(path: &Path, prefix: &str, is_own_name: fn(&str) -
 
 /// Removes `path` if it is a killed writer's staging directory, as far as this user may.
 pub(super) fn remove_if_abandoned(path: &Path, output: &Path) {
-    if let Some(prefix) = find_staging_prefix(path)
-        && let Some(directory) = LockedDirectory::open_if_abandoned(path, prefix, output)
-        && !is_retained(path)
+    if is_staging_directory(path, STAGING_PREFIX)
+        && let Some(directory) = LockedDirectory::open_if_abandoned(path, STAGING_PREFIX, output)
     {
         directory.remove_directory();
     }

@@ -84,7 +84,7 @@ impl Write {
 
 fn read_versions(paths: impl IntoIterator<Item = PathBuf>) -> Preconditions {
     let read_version = |path: PathBuf| (path.clone(), preconditions::find_version(&path).unwrap());
-    Preconditions { versions: paths.into_iter().map(read_version).collect(), ..Default::default() }
+    Preconditions { versions: paths.into_iter().map(read_version).collect() }
 }
 
 fn create_files(names: &[&str], version: &str) -> Files {

@@ -30,7 +30,7 @@ from hashfold.arrays.input.versions import add_fingerprints, check_content_hash,
 from hashfold.arrays.input.zarr_store import open_zarr
 from hashfold.arrays.output import hooks  # noqa: F401 (it installs its hooks)
 from hashfold.arrays.output.encodings import widen_encodings
-from hashfold.arrays.output.retained_outputs import check_templates
+from hashfold.arrays.output.legacy_backups import check_templates
 from hashfold.arrays.planning import kernels
 from hashfold.client import Client
 from hashfold.errors import InvalidInputError

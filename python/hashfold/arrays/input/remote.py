@@ -36,7 +36,7 @@ from hashfold.arrays.input.versions import (
     read_version,
     select_final_files,
 )
-from hashfold.arrays.output.retained_outputs import check_templates
+from hashfold.arrays.output.legacy_backups import check_templates
 from hashfold.arrays.planning.collector import pause_collector
 from hashfold.client import Client, get_default_client
 from hashfold.errors import ForbiddenError, InvalidInputError

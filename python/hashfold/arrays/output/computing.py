@@ -44,6 +44,11 @@ def label_variables(item: Any, computed: Any, computations: list[str | None]) ->
     return computed
 
 
+def label_chunks(item: Any) -> Any:
+    """For a template, whose lazy variables are not computed."""
+    return label_variables(item, item, [None] * len(list_variables(item)))
+
+
 def is_dask_variable(variable: xr.Variable) -> bool:
     return variable.chunks is not None and not is_lazy(variable)
 

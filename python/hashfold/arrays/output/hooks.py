@@ -21,35 +21,45 @@ from xarray.backends.common import ArrayWriter, _normalize_path
 from xarray.backends.h5netcdf_ import H5NetCDFArrayWrapper
 from xarray.core.utils import is_remote_uri
 
+from hashfold.arrays.array import LazyArray
 from hashfold.arrays.compat.xarray_hooks import Original, install_hook, is_lazy
 from hashfold.arrays.expressions.storage import set_variable
-from hashfold.arrays.output import remote_targets, zarr_hooks, zarr_output  # noqa: F401 (a hook)
+from hashfold.arrays.output import (
+    remote_targets,
+    templates,
+    zarr_hooks,  # noqa: F401 (a hook)
+    zarr_output,
+)
 from hashfold.arrays.output.computing import (
     compute_into_memory,
     compute_object,
     compute_on_cluster,
     has_results,
+    is_dask_variable,
+    label_chunks,
     list_all_variables,
 )
-from hashfold.arrays.output.deferred_writes import wait_for_submitted_writes
-from hashfold.arrays.output.enclosing_store import split_store_path
 from hashfold.arrays.output.encodings import widen_encodings
-from hashfold.arrays.output.local_zarr import write_staged_store, write_unstaged_store
-from hashfold.arrays.output.netcdf_variables import map_variable_paths
-from hashfold.arrays.output.retained_outputs import check_templates, remove_obsolete_backups
-from hashfold.arrays.output.staged_files import defer_file, finish_deferred_write, stage_files
+from hashfold.arrays.output.legacy_backups import check_templates
+from hashfold.arrays.output.local_zarr import (
+    write_staged_store,
+    write_template,
+    write_unstaged_store,
+)
+from hashfold.arrays.output.staged_files import stage_files
 from hashfold.arrays.output.value_hooks import is_checked, is_staged
 
 WRITABLE_TYPES = (xr.Dataset, xr.DataArray, xr.DataTree)
 
 
 def has_dask_arrays(item: Any) -> bool:
-    return any(variable.chunks and not is_lazy(variable) for variable in list_all_variables(item))
+    return any(map(is_dask_variable, list_all_variables(item)))
 
 
 def is_deferred(item: Any, options: Mapping[str, Any]) -> bool:
-    """Whether Dask writes some variables of `item` after the call has returned."""
-    return has_dask_arrays(item) and not options.get("compute", True)
+    """Whether xarray would write some variables of `item` after the call has returned."""
+    is_chunked = any(variable.chunks is not None for variable in list_all_variables(item))
+    return is_chunked and not options.get("compute", True)
 
 
 def get_dask_scheduler(item: Any, store_options: Mapping[str, Any]) -> Any:
@@ -88,7 +98,7 @@ def bind_options(original: Original, *args: Any, **options: Any) -> dict[str, An
 
 
 def create_result(options: Mapping[str, Any], result: Any) -> Any:
-    """The values are written at once even with `compute=False`, as xarray does from memory."""
+    """Of a call that has written all values, as xarray does from memory with `compute=False`."""
     if options.get("compute", True):
         return result
     # Importing Dask takes half a second.
@@ -123,15 +133,13 @@ def concatenate_datasets(original: Original, datasets: Any, *args: Any, **option
 
 @install_hook("to_netcdf", *WRITABLE_TYPES)
 def write_netcdf(original: Original, item: Any, /, *args: Any, **options: Any) -> Any:
-    if is_staged.get():
+    if is_staged.get() or not has_results(item):
         return original(item, *args, **options)
     options = bind_options(original, item, *args, **options)
     key = "filepath" if isinstance(item, xr.DataTree) else "path"
-    path, keeps_contents = find_local_file(options.get(key)), options.get("mode", "w") != "w"
-    if not has_results(item):
-        if path is not None and keeps_contents:
-            finish_deferred_write(path)
-        return original(item, **options)
+    path = find_local_file(options.get(key))
+    if path is not None and is_deferred(item, options):
+        templates.check_new_file(path)
     computed = compute_object(item, compute_into_memory)
 
     def write_file(target: Any, **overrides: Any) -> Any:
@@ -140,11 +148,12 @@ def write_netcdf(original: Original, item: Any, /, *args: Any, **options: Any) -
 
     if path is None:
         return write_file(options.get(key))
-    variables = map_variable_paths(computed, options.get("group"))
     if is_deferred(computed, options):
-        dask_paths = [name for name, variable in variables.items() if variable.chunks is not None]
-        return defer_file(path, keeps_contents, write_file, dask_paths)
-    with stage_files([path], keeps_contents, variables) as [staged_path]:
+        with templates.create_file(path):
+            return write_file(path)
+    with stage_files([path], keeps_contents=options.get("mode", "w") != "w") as [staged_path]:
+        if is_deferred(item, options):
+            templates.check_new_file(path)
         write_file(staged_path, compute=True)
     return create_result(options, None)
 
@@ -177,12 +186,9 @@ def prepare_flushed_variable(
 def close_deferred_store(original: Original, writes: Any, store: Any) -> Any:
     """Closes a file that xarray reopens when a task needs it.
 
-    The template is a copy of that file, and only netCDF4's `sync` flushes it. xarray also reopens a
-    `DataTree`'s file to sync it, and HDF5's lock then excludes the workers.
+    Other programs can then read the template, and HDF5's lock excludes no worker.
     """
-    is_reopened = isinstance(getattr(store, "_manager", None), CachingFileManager)
-    is_flushed = isinstance(store, xr.backends.NetCDF4DataStore)
-    if is_staged.get() and (getattr(store, "autoclose", False) or (is_reopened and not is_flushed)):
+    if is_staged.get() and isinstance(getattr(store, "_manager", None), CachingFileManager):
         store.close()
     return original(writes, store)
 
@@ -192,6 +198,9 @@ def write_netcdf_files(original: Original, datasets: Any, *args: Any, **options:
     if not any(isinstance(item, xr.Dataset) and has_results(item) for item in datasets):
         return original(datasets, *args, **options)
     options = bind_options(original, datasets, *args, **options)
+    if any(is_deferred(item, options) for item in datasets if isinstance(item, xr.Dataset)):
+        for path in filter(None, map(find_local_file, options["paths"])):
+            templates.check_new_file(path)
     computed = [
         compute_into_memory(item) if isinstance(item, xr.Dataset) else item for item in datasets
     ]
@@ -208,9 +217,11 @@ def write_one_of_netcdf_files(original: Original, item: Any, /, *args: Any, **op
     """For a `save_mfdataset` that was imported by name before this package."""
     if is_staged.get() or not (options.get("multifile") and has_results(item)):
         return original(item, *args, **options)
-    options = bind_options(original, item, *args, **options) | {"compute": True}
-    del options["multifile"]
-    item.to_netcdf(options.pop("path_or_file"), **options)
+    options = bind_options(original, item, *args, **options)
+    target, _ = options.pop("path_or_file"), options.pop("multifile")
+    if is_deferred(item, options) and (path := find_local_file(target)):
+        templates.check_new_file(path)
+    item.to_netcdf(target, **options | {"compute": True})
     return ArrayWriter(), SimpleNamespace(close=lambda: None, sync=lambda: None)
 
 
@@ -222,14 +233,25 @@ def may_omit_chunks(item: Any, options: Mapping[str, Any]) -> bool:
     return any(encoding.get("write_empty_chunks") is False for encoding in encodings)
 
 
+def count_lazy_bytes(item: Any) -> int:
+    return sum(variable.nbytes for variable in list_all_variables(item) if is_lazy(variable))
+
+
 def write_remote_zarr(
     original: Original, item: Any, options: dict[str, Any], target: remote_targets.RemoteTarget
 ) -> Any:
     """A result for a bucket stays on the nodes. Dask's tasks run at once, in this process."""
-    target.check_options(options, is_deferred(item, options))
-    lazy_bytes = sum(variable.nbytes for variable in list_all_variables(item) if is_lazy(variable))
+    defers_dask_arrays = is_deferred(item, options) and has_dask_arrays(item)
+    target.check_options(options, defers_dask_arrays)
+    lazy_bytes = count_lazy_bytes(item)
     is_large = lazy_bytes > zarr_output.MIN_STREAMED_BYTES
-    if target.is_session() and is_deferred(item, options) and not is_large:
+    defers_lazy_arrays = is_deferred(item, options) and not defers_dask_arrays
+    if target.is_session() and defers_lazy_arrays and templates.is_creation(options):
+        template = compute_object(item, label_chunks)
+        write_store = functools.partial(original, template, **options | {"compute": True})
+        target.write_dataset(remote_targets.ZarrCall(write_store, options, False, True, LazyArray))
+        return templates.defer_lazy_arrays(item, options)
+    if target.is_session() and defers_dask_arrays and not is_large:
         # The caller commits the session, after the tasks or, for a template, without them.
         computed = compute_object(item, compute_into_memory)
         write_store = functools.partial(original, computed)
@@ -247,13 +269,26 @@ def write_remote_zarr(
     return create_result(options, target.write_dataset(call))
 
 
-def prepare_local_store(item: Any, options: Mapping[str, Any], path: Path) -> None:
-    """Handles the earlier templates at `path`, which is the store or group that `options` name."""
-    # The new chunks would count as filling the template, which would lose its backup.
+def check_appended_store(options: Mapping[str, Any], path: Path) -> None:
+    """The new chunks would count as filling the template of an earlier release at `path`."""
     if options.get("append_dim") is not None:
         check_templates([], [f"{path}/{options.get('group') or ''}"])
-    if is_deferred(item, options) and options.get("region") is None:
-        remove_obsolete_backups([split_store_path(path)[0].resolve()])
+
+
+def write_zarr_template(original: Original, item: Any, options: dict[str, Any]) -> Any:
+    """xarray defers one kind of chunked array, so lazy ones are written at once beside Dask's."""
+    templates.check_new_store(options)
+    options = options | {"compute": True}
+    if not has_dask_arrays(item):
+        write_store = functools.partial(original, compute_object(item, label_chunks))
+        write_template(write_store, options, LazyArray)
+        return templates.defer_lazy_arrays(item, options)
+    from dask.array import Array
+
+    is_streamed = count_lazy_bytes(item) > zarr_output.MIN_STREAMED_BYTES
+    computed = compute_object(item, compute_on_cluster if is_streamed else compute_into_memory)
+    writes = write_template(functools.partial(original, computed), options, Array)
+    return templates.defer_dask_arrays(writes, options.get("chunkmanager_store_kwargs") or {})
 
 
 @install_hook("to_zarr", *WRITABLE_TYPES)
@@ -263,37 +298,29 @@ def write_zarr(original: Original, item: Any, /, *args: Any, **options: Any) -> 
     is_nested = is_checked()
     if is_nested or not (has_results(item) or remote_targets.is_repository_url(options)):
         path = None if is_nested else _normalize_path(options.get("store"))
-        if not isinstance(path, str) or is_remote_uri(path):
-            return original(item, **options)
-        wait_for_submitted_writes(root := split_store_path(Path(path))[0].resolve())
-        prepare_local_store(item, options, Path(path))
-        result = original(item, **options)
-        if not is_deferred(item, options):
-            remove_obsolete_backups([root])
-        return result
+        if isinstance(path, str) and not is_remote_uri(path):
+            check_appended_store(options, Path(path))
+        return original(item, **options)
     target, storage_options = options.get("store"), options.get("storage_options")
     if (remote := remote_targets.find_target(target, storage_options)) is not None:
         return write_remote_zarr(original, item, options, remote)
+    if is_deferred(item, options):
+        return write_zarr_template(original, item, options)
     location, inner_path = zarr_output.open_target(target, storage_options)
     if isinstance(location, Path):
-        prepare_local_store(item, options, location / inner_path)
-    lazy_bytes = sum(variable.nbytes for variable in list_all_variables(item) if is_lazy(variable))
-    is_streamed = lazy_bytes > zarr_output.MIN_STREAMED_BYTES
+        check_appended_store(options, location / inner_path)
+    is_streamed = count_lazy_bytes(item) > zarr_output.MIN_STREAMED_BYTES
     computed = compute_object(item, compute_on_cluster if is_streamed else compute_into_memory)
     store_options = options.get("chunkmanager_store_kwargs") or {}
     scheduler = get_dask_scheduler(computed, store_options)
     write_store = functools.partial(original, computed)
-    defers_writes = not is_streamed and is_deferred(computed, options)
-    if not (defers_writes or (not is_streamed and is_distributed(scheduler))):
+    if is_streamed or not is_distributed(scheduler):
         store_options = {**store_options, "scheduler": choose_local_scheduler(scheduler)}
     elif not isinstance(location, Path):
         return write_unstaged_store(write_store, options, *zarr_output.stage_store(options))
-    overrides = {"compute": not defers_writes, "chunkmanager_store_kwargs": store_options}
-    omits_chunks = may_omit_chunks(computed, options)
-    # Other programs fill a template, and may omit chunks.
-    writes_all_chunks = options.get("compute", True) and not omits_chunks
-    # An earlier write's manifest may list the chunks of a deferred one.
-    if writes_all_chunks or (defers_writes and not omits_chunks):
+    overrides = {"compute": True, "chunkmanager_store_kwargs": store_options}
+    writes_all_chunks = not may_omit_chunks(computed, options)
+    if writes_all_chunks:
         overrides["write_empty_chunks"] = True
     result = write_staged_store(write_store, options | overrides, writes_all_chunks)
-    return result if defers_writes else create_result(options, result)
+    return create_result(options, result)

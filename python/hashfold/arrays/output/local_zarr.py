@@ -1,7 +1,7 @@
 """Runs xarray's Zarr writer on the staged store of a directory, or of a store in this process."""
 
 import contextlib
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from typing import Any
 
 import zarr
@@ -10,9 +10,8 @@ from zarr.storage import StorePath
 from hashfold.arrays.compat.zarr_event_loop import sync
 from hashfold.arrays.expressions.storage import set_variable
 from hashfold.arrays.input.icechunk_session import is_icechunk_store
-from hashfold.arrays.output import zarr_output
+from hashfold.arrays.output import templates, zarr_output
 from hashfold.arrays.output.postcondition import check_staged_store
-from hashfold.arrays.output.staged_directory import StagedDirectory
 from hashfold.arrays.output.staged_store import StagedStore
 from hashfold.arrays.output.value_hooks import is_staged
 from hashfold.errors import ConcurrentWriteError
@@ -51,7 +50,7 @@ def write_unstaged_store(
 def write_staged_store(
     write_store: Callable[..., Any], options: Mapping[str, Any], writes_all_chunks: bool
 ) -> Any:
-    """`options` are those of `to_zarr`. Only a directory may have `compute=False`."""
+    """`options` are those of `to_zarr`."""
     # An append's chunks depend on the store's length.
     if options.get("append_dim") is None:
         with contextlib.suppress(ConcurrentWriteError):
@@ -67,31 +66,69 @@ def write_once(
 ) -> Any:
     """Without `holds_lock`, other writers are excluded only from the commit."""
     store, path = zarr_output.stage_store(options)
-    try:
+    with abort_on_error(store):
         if holds_lock:
             store.lock_target()
-        writer = zarr_output.ZarrWriter(store, writes_all_chunks)
-        writer.writes_template = not options["compute"]
-        is_update = options.get("mode") == "r+" or (
-            options.get("mode") is None and options.get("region") is not None
+        result = run_writer(
+            write_store, options, zarr_output.ZarrWriter(store, writes_all_chunks), path
         )
-        if options.get("consolidated") in (None, True) and not is_update:
-            writer.consolidated_path = path
-        with set_variable(zarr_output.current_writer, writer):
-            result = write_store(**redirect_options(options, store, path))
-        writer.finish_writes()
-    except BaseException:
-        store.abort_changes()
-        raise
-    finally:
-        store.unlock_target()
-    if writer.writes_template:
-        assert isinstance(store, StagedDirectory)
-        return store.defer_commit(result, writer.writes_region)
-    store.finish_commit()
     group = result.zarr_group
     result.zarr_group = zarr.Group(
         zarr.AsyncGroup(group.metadata, StorePath(store.target, group.path))
     )
     result._cache_members = False
+    return result
+
+
+def write_template(
+    write_store: Callable[..., Any], options: Mapping[str, Any], deferred_type: type
+) -> list[tuple[Any, Any, Any]]:
+    """Commits a new store without the values of `deferred_type`. Returns the omitted writes."""
+    store, path = zarr_output.stage_store(options)
+    # Other programs fill a template, and may omit chunks.
+    writer = zarr_output.ZarrWriter(store, records_regions=False)
+    writer.deferred_type = deferred_type
+    with abort_on_error(store):
+        store.lock_target()
+        templates.check_new_store(options)
+        run_writer(write_store, options, writer, path)
+
+    def open_committed_array(array: Any) -> Any:
+        location = StorePath(store.target, array.path)
+        return zarr.Array(zarr.AsyncArray(array.metadata, location, array._async_array._config))
+
+    return [
+        (source, open_committed_array(target), region)
+        for source, target, region in writer.deferred_writes
+    ]
+
+
+@contextlib.contextmanager
+def abort_on_error(store: StagedStore) -> Iterator[None]:
+    """Also releases the lock of `store`, and removes its staging directory."""
+    try:
+        yield
+    except BaseException:
+        store.abort_changes()
+        raise
+    finally:
+        store.unlock_target()
+    store.remove_directory()
+
+
+def run_writer(
+    write_store: Callable[..., Any],
+    options: Mapping[str, Any],
+    writer: zarr_output.ZarrWriter,
+    path: str,
+) -> Any:
+    """Writes to `path` in the store of `writer`, and commits that."""
+    is_update = options.get("mode") == "r+" or (
+        options.get("mode") is None and options.get("region") is not None
+    )
+    if options.get("consolidated") in (None, True) and not is_update:
+        writer.consolidated_path = path
+    with set_variable(zarr_output.current_writer, writer):
+        result = write_store(**redirect_options(options, writer.store, path))
+    writer.finish_writes()
     return result

@@ -42,6 +42,8 @@ class ZarrCall(NamedTuple):
     options: Mapping[str, Any]
     writes_all_chunks: bool
     has_lazy_arrays: bool
+    # A template omits the values of arrays of this type.
+    deferred_type: type | None = None
 
 
 def list_protocols(file_system: Any) -> set[str]:
@@ -66,6 +68,7 @@ def is_remote_store(store: Any) -> bool:
 def run_writer(call: ZarrCall, store: RemoteStore, path: str, **overrides: Any) -> Any:
     try:
         writer = RemoteWriter(store, call.writes_all_chunks, call.has_lazy_arrays)
+        writer.deferred_type = call.deferred_type
         with set_variable(current_writer, writer):
             staged = StorePath(store, path) if path else store
             result = call.write_store(store=staged, storage_options=None, **overrides)

@@ -330,10 +330,6 @@ class StagedStore(Store):
             ) from error
         self.remove_directory()
 
-    def finish_commit(self) -> None:
-        """Call it after `unlock_target`."""
-        self.remove_directory()
-
     def remove_directory(self) -> None:
         shutil.rmtree(self._directory, ignore_errors=True)
 

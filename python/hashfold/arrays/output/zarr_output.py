@@ -17,7 +17,6 @@ from typing import Any, NamedTuple
 import numpy as np
 from xarray.backends.zarr import _get_mappers
 from xarray.core.utils import is_remote_uri
-from xarray.namedarray.pycompat import is_chunked_array
 from zarr.abc.store import Store
 from zarr.buffer import default_buffer_prototype
 from zarr.storage import FsspecStore, LocalStore, StorePath
@@ -34,7 +33,6 @@ from hashfold.arrays.output.enclosing_store import split_store_path
 from hashfold.arrays.output.groups import open_zarr_group
 from hashfold.arrays.output.postcondition import check_staged_store
 from hashfold.arrays.output.relabeling import LabelCheck
-from hashfold.arrays.output.shared_chunks import Region
 from hashfold.arrays.output.staged_directory import StagedDirectory
 from hashfold.arrays.output.staged_memory_store import StagedMemoryStore
 from hashfold.arrays.output.staged_store import (
@@ -198,8 +196,10 @@ class ZarrWriter:
         self.writes_region = False
         # The last arguments of the `set_computation` calls that wait for the lock.
         self.attribute_changes: list[tuple[str, int, str]] = []
-        # Whether Dask writes some chunks later. See `deferred_writes`.
-        self.writes_template = False
+        # A template omits the values of arrays of this type.
+        self.deferred_type: type | None = None
+        # The source, the target and the region of each of those.
+        self.deferred_writes: list[tuple[Any, Any, Any]] = []
         # The group whose metadata the call consolidates.
         self.consolidated_path: str | None = None
         # Those that have passed, for the groups as this write read them.
@@ -210,7 +210,10 @@ class ZarrWriter:
         return {}
 
     def add_write(self, source: Any, target: Any, region: Any) -> bool:
-        """Returns whether `finish_writes` will write `source`."""
+        """Returns `False` if xarray must write `source`."""
+        if self.deferred_type is not None and isinstance(source, self.deferred_type):
+            self.deferred_writes.append((source, target, region))
+            return True
         keys = zip(region or (), target.shape, strict=True)
         start = [key.indices(length)[0] for key, length in keys]
         axes = zip(start, source.shape, target.shape, target.shards or target.chunks, strict=True)
@@ -220,13 +223,6 @@ class ZarrWriter:
         ):
             self.store.fixed_arrays[target.path] = target
         self.store.encodings.setdefault(target.path, None)
-        if isinstance(self.store, StagedDirectory):
-            ranges = tuple(map(range, start, np.add(start, source.shape).tolist()))
-            self.store.regions[target.path] = Region(
-                target.path, target.metadata, target.shards or target.chunks, ranges
-            )
-            if is_chunked_array(source) and not isinstance(source, LazyArray):
-                self.store.dask_paths.add(target.path)
         if self.records_regions:
             record_region(target, start, source.shape, self.writes_region)
         elif source.shape == target.shape:
@@ -250,13 +246,10 @@ class ZarrWriter:
         self.store.check_fixed_arrays()
         self.store.check_updated_chunks()
         for path, zarr_format, hash in self.attribute_changes:
-            set_computation(self.store, path, zarr_format, "" if self.writes_template else hash)
+            set_computation(self.store, path, zarr_format, hash)
         check_staged_store(self.store)
         self.store.consolidate_metadata(self.consolidated_path)
-        if isinstance(self.store, StagedDirectory) and self.writes_template:
-            self.store.publish_template(self.writes_region)
-        else:
-            self.store.commit_changes()
+        self.store.commit_changes()
 
     def _repeat_label_checks(self) -> None:
         """On the groups as they are under the lock."""

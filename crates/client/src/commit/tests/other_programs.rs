@@ -251,39 +251,3 @@ fn a_change_below_a_linked_directory_just_before_the_exchange_stays() {
     assert!(error.is_concurrent_change(), "{error}");
     assert_eq!(read_files(&fixture.output)["a/0"], "other");
 }
-
-#[test]
-fn a_file_that_is_added_to_a_listed_directory_is_never_removed() {
-    for (removed_names, unsupported) in
-        [(&[""][..], FILE_SYSTEMS[0]), (&["a", "b"], FILE_SYSTEMS[0]), (&[""], FILE_SYSTEMS[1])]
-    {
-        for added_index in 0.. {
-            let (fixture, count) = (Fixture::create(), Arc::new(AtomicUsize::new(0)));
-            let (added_path, shared_count) = (fixture.output.join("a/added"), count.clone());
-            fixture.intercept_operations(unsupported, move |_, _| {
-                if shared_count.fetch_add(1, SeqCst) == added_index {
-                    replace_file(&added_path, "other");
-                }
-                Ok(())
-            });
-            let source = fixture.directory.path().join("staged");
-            write_files(&source, &create_files(&["a/0", "b/0"], "new"));
-            let removed_paths = removed_names.iter().map(|name| source.join(name));
-            let commit = Commit {
-                policies: removed_paths.map(|path| (path, MergePolicy::Remove)).collect(),
-                outputs: vec![(source, fixture.output.clone())],
-                preconditions: Preconditions {
-                    listed_paths: Set::from_iter([fixture.output.clone()]),
-                    ..read_versions(EARLIER_NAMES.iter().map(|name| fixture.output.join(name)))
-                },
-                ..Commit::default()
-            };
-            let result = commit.publish().map(drop);
-            if count.load(SeqCst) <= added_index {
-                result.unwrap();
-                break;
-            }
-            assert!(read_files(&fixture.output).contains_key("a/added"), "after {result:?}");
-        }
-    }
-}
