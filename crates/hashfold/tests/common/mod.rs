@@ -236,10 +236,14 @@ impl Cluster {
 
     /// A directory with a copy of this cluster's credentials, and no nodes.
     pub fn copy_credentials(&self) -> Self {
+        Self::with_credentials_of(&self.workspace)
+    }
+
+    pub fn with_credentials_of(source: &Workspace) -> Self {
         let workspace = Workspace::create();
         for name in ["ca.pem", "ca-key.pem", "admin-token"] {
             let path = format!("cluster/credentials/{name}");
-            workspace.write_file(&path, self.workspace.read_file(&path));
+            workspace.write_file(&path, source.read_file(&path));
         }
         Self { workspace, nodes: Default::default() }
     }

@@ -1,6 +1,9 @@
-//! A real S3 server on loopback, behind a proxy that records requests and injects faults.
+//! An S3 server on loopback, behind a proxy that records requests and injects faults.
+
+mod embedded;
 
 use super::wait_for;
+use embedded::EmbeddedServer;
 use parking_lot::Mutex;
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
@@ -12,6 +15,8 @@ use tokio::net::TcpSocket;
 
 pub const ACCESS_KEY_ID: &str = "test-key-id";
 pub const SECRET_ACCESS_KEY: &str = "test-secret-key";
+/// If set, the tests that any server can serve use rclone and SeaweedFS instead of [`EmbeddedServer`].
+const EXTERNAL_SERVER_VARIABLE: &str = "HASHFOLD_EXTERNAL_S3_SERVERS";
 /// With 0, rclone expires its cache in a busy loop, which starves requests.
 const DIRECTORY_CACHE_TIME: Duration = Duration::from_millis(100);
 
@@ -40,9 +45,14 @@ struct ProxyState {
     select_fault: Option<FaultSelector>,
 }
 
+enum Backend {
+    Embedded(EmbeddedServer),
+    Process(Child),
+}
+
 pub struct S3Server {
     pub endpoint: String,
-    process: Child,
+    backend: Backend,
     port_reservations: Vec<TcpSocket>,
     state: Arc<Mutex<ProxyState>>,
 }
@@ -81,7 +91,32 @@ fn relay_request(client: TcpStream, address: &str, state: &Mutex<ProxyState>) ->
 }
 
 impl S3Server {
-    /// Serves each directory in `root` as a bucket.
+    /// Serves the empty bucket `data`, and enforces conditional writes. Anonymous requests may do
+    /// everything.
+    pub fn start_conditional(root: &Path) -> Self {
+        match std::env::var_os(EXTERNAL_SERVER_VARIABLE) {
+            Some(_) => Self::start_seaweedfs(root),
+            None => Self::start_embedded(root, true),
+        }
+    }
+
+    /// Serves the empty bucket `data`, and ignores the conditions of writes.
+    pub fn start_unconditional(root: &Path) -> Self {
+        fs::create_dir_all(root.join("data")).unwrap();
+        match std::env::var_os(EXTERNAL_SERVER_VARIABLE) {
+            Some(_) => Self::start(root),
+            None => Self::start_embedded(root, false),
+        }
+    }
+
+    fn start_embedded(root: &Path, enforces_conditions: bool) -> Self {
+        fs::create_dir_all(root.join("data")).unwrap();
+        let server = EmbeddedServer::start(root, enforces_conditions);
+        let address = Arc::<str>::from(server.address.to_string());
+        Self::start_proxy(Backend::Embedded(server), || Some(address.clone()))
+    }
+
+    /// Serves each directory in `root` as a bucket, with rclone.
     pub fn start(root: &Path) -> Self {
         fs::create_dir_all(root).unwrap();
         let log_path = root.with_extension("log");
@@ -94,15 +129,13 @@ impl S3Server {
             .stderr(fs::File::create(&log_path).unwrap())
             .spawn()
             .expect("rclone is on PATH");
-        Self::start_proxy(process, || {
+        Self::start_proxy(Backend::Process(process), || {
             let log = fs::read_to_string(&log_path).ok()?;
             Some(log.split_once("http://")?.1.split_once('/')?.0.into())
         })
     }
 
-    /// Serves the empty bucket `data` with SeaweedFS, which enforces conditional writes. Anonymous
-    /// requests may do everything.
-    pub fn start_conditional(root: &Path) -> Self {
+    fn start_seaweedfs(root: &Path) -> Self {
         fs::create_dir_all(root).unwrap();
         let identities = serde_json::json!({"identities": [
             {"name": "anonymous", "actions": ["Admin"]},
@@ -124,13 +157,14 @@ impl S3Server {
         let log = fs::File::create(root.join("server.log")).unwrap();
         command.current_dir(root).stdin(Stdio::null()).stdout(log.try_clone().unwrap()).stderr(log);
         let address = format!("127.0.0.1:{}", ports[0]);
-        let mut server = Self::start_proxy(command.spawn().expect("weed is on PATH"), || {
-            Some(address.as_str().into())
-        });
+        let backend = Backend::Process(command.spawn().expect("weed is on PATH"));
+        let mut server = Self::start_proxy(backend, || Some(address.as_str().into()));
         server.port_reservations.extend(reservations);
         // The S3 port opens before the filer and the volumes are ready, so the first requests may fail.
         super::wait_until("a successful write", || {
-            if let Some(status) = server.process.try_wait().unwrap() {
+            if let Backend::Process(process) = &mut server.backend
+                && let Some(status) = process.try_wait().unwrap()
+            {
                 let log = fs::read_to_string(root.join("server.log")).unwrap();
                 panic!("weed has ended with {status}:\n{log}");
             }
@@ -144,11 +178,11 @@ impl S3Server {
         server
     }
 
-    fn start_proxy(process: Child, find_address: impl FnMut() -> Option<Arc<str>>) -> Self {
+    fn start_proxy(backend: Backend, find_address: impl FnMut() -> Option<Arc<str>>) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let endpoint = format!("http://{}", listener.local_addr().unwrap());
         let server =
-            Self { endpoint, process, port_reservations: Vec::new(), state: Arc::default() };
+            Self { endpoint, backend, port_reservations: Vec::new(), state: Arc::default() };
         let address = wait_for("the S3 server's address", find_address);
         let state = server.state.clone();
         thread::spawn(move || {
@@ -181,7 +215,9 @@ fn reserve_port() -> TcpSocket {
 
 impl Drop for S3Server {
     fn drop(&mut self) {
-        _ = self.process.kill();
-        _ = self.process.wait();
+        if let Backend::Process(process) = &mut self.backend {
+            _ = process.kill();
+            _ = process.wait();
+        }
     }
 }

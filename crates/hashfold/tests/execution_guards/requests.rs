@@ -79,7 +79,7 @@ fn exports_to_a_slow_bucket_take_turns_in_the_memory_for_bodies() {
     /// The node has less than this many MiB for bodies.
     const MAX_TRANSFER_COUNT: usize = 128;
     let storage = Workspace::create();
-    let server = S3Server::start(&storage.get_path("root"));
+    let server = S3Server::start_unconditional(&storage.get_path("root"));
     let counts = Arc::new((AtomicUsize::new(0), AtomicUsize::new(0)));
     let server_counts = counts.clone();
     server.inject_faults(move |head| {

@@ -167,13 +167,13 @@ fn check_backup(start_options: &[&str]) {
 }
 
 #[test]
-#[ignore = "takes minutes, and needs SeaweedFS"]
+#[ignore = "takes minutes"]
 fn promises_hold_after_the_restore_of_an_asynchronous_backup() {
     check_backup(&[]);
 }
 
 #[test]
-#[ignore = "takes minutes, and needs SeaweedFS"]
+#[ignore = "takes minutes"]
 fn promises_hold_after_the_restore_of_a_synchronous_backup() {
     check_backup(&["--synchronous"]);
 }

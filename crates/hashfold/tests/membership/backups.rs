@@ -1,5 +1,7 @@
 //! Continuous backups to a bucket, and their restores.
 
+#[path = "backups/format_1.rs"]
+mod format_1;
 #[path = "backups/site_loss.rs"]
 mod site_loss;
 
@@ -47,10 +49,15 @@ impl Bucket {
 
     /// `options` start with the URL.
     fn restore_cluster(&self, source: &Cluster, node_count: usize, options: &[&str]) -> Cluster {
-        let (cluster, count) = (source.copy_credentials(), node_count.to_string());
+        let cluster = source.copy_credentials();
+        self.launch_restore(&cluster, node_count, options);
+        cluster
+    }
+
+    fn launch_restore(&self, cluster: &Cluster, node_count: usize, options: &[&str]) {
+        let count = node_count.to_string();
         let arguments = ["cluster", "up", "--slots", "1", "--nodes", &count, "--restore-from"];
         cluster.launch_nodes(&[&arguments, options].concat(), &self.list_variables());
-        cluster
     }
 
     /// The bytes of the PUT requests since the last call.
@@ -584,9 +591,8 @@ fn a_restore_is_repeated_beside_its_own_nodes_but_not_beside_others() {
 #[test]
 fn a_server_that_ignores_conditional_writes_is_refused() {
     let workspace = Workspace::create();
-    workspace.write_file("s3/data/file", "");
-    let bucket =
-        Bucket { server: S3Server::start(&workspace.get_path("s3")), _workspace: workspace };
+    let server = S3Server::start_unconditional(&workspace.get_path("s3"));
+    let bucket = Bucket { server, _workspace: workspace };
     let cluster = bucket.start_cluster(1);
     for (url, expected) in [(URL, "If-None-Match"), ("data/backup", "expected s3://")] {
         bucket.run_command(&cluster, &["backup", "start", url]).expect_invalid_input(&[expected]);
