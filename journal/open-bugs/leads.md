@@ -83,4 +83,4 @@ Each was seen at most once, or found by reading.
 - Under continuous jobs, disks of 300 MiB used up their reserve, probably for step records.
 - The expiry of packs was not observed with advanced clocks, apparently because each jump deposes the leader.
 - In a function, a write to a new view of a library's index array is lost, by reading.
-- A sparse integer GeoTIFF with a fractional `nodata` differs from GDAL. A variable whose name has a backslash is absent when its Zarr store is opened again. Eleven cases of `map_blocks` and `map_overlap` differ from Dask in their chunks.
+- Eleven cases of `map_blocks` and `map_overlap` differ from Dask in their chunks.

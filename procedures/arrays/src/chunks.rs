@@ -1,7 +1,7 @@
 //! Loads and decodes the chunks of an array when rows first need them.
 
 use crate::codecs::decode_chunk;
-use crate::host::read_input_range;
+use crate::host::{read_input, read_input_range};
 use crate::program::{Array, Axis, Chunk};
 use anyhow::{Context, Result, ensure};
 use std::collections::VecDeque;
@@ -29,7 +29,12 @@ impl<'a> RecentChunks<'a> {
             }
         }
         let mut bytes = vec![0; chunk.size];
-        read_bytes(chunk, 0, &mut bytes)?;
+        if chunk.size == 0 {
+            bytes = read_input(chunk.input)?;
+            bytes.drain(..bytes.len().min(chunk.offset.try_into()?));
+        } else {
+            read_bytes(chunk, 0, &mut bytes)?;
+        }
         bytes = decode_chunk(&array.codecs, chunk.skipped_codecs, bytes, size)?;
         ensure!(bytes.len() == size, "it holds {} bytes, not {size}", bytes.len());
         convert_byte_order(array, &mut bytes);

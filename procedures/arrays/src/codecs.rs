@@ -1,6 +1,6 @@
 //! Decoders for the codecs of HDF5, Zarr and TIFF. Every stored checksum is verified.
 
-use crate::filters::{Conversion, Differences, unpack_bits};
+use crate::filters::{BitFields, Conversion, Differences, reverse_odd_rows, unpack_bits};
 use anyhow::{Context, Result, anyhow, ensure};
 use serde::Deserialize;
 
@@ -19,17 +19,24 @@ pub enum Codec {
     Crc32c,
     /// TIFF's variant.
     Lzw,
-    /// The chunk may end early, like the last strip of a TIFF image.
-    Truncation,
+    /// TIFF's PackBits compression.
+    RunLengths,
+    /// The chunk may end after this many bytes, like the last strip of a TIFF image.
+    Truncation(usize),
+    /// Elements of this size are big-endian.
+    ByteSwap(usize),
+    BitFields(BitFields),
     Conversion(Conversion),
     Differences(Differences),
     BytePlanes(Differences),
     Packbits,
-    /// A GRIB2 message, of which the chunk is the field with this index.
+    /// Every second row of this many 4-byte elements is reversed, as GRIB2 allows.
+    AlternatingRows(usize),
+    /// Sections of a GRIB2 message, which end with a field of this many points.
     #[cfg(feature = "extended")]
     Grib(usize),
     #[cfg(feature = "extended")]
-    Parquet(crate::archives::ParquetColumn),
+    Parquet(crate::parquet_column::ParquetColumn),
 }
 
 const ZLIB_WINDOW_BITS: i32 = 15;
@@ -47,6 +54,11 @@ pub fn decode_chunk(
             // Earlier codecs may have added checksums, or expanded incompressible data.
             let max_size = codecs[..index].iter().fold(final_size, |size, codec| match codec {
                 Codec::Conversion(item) => size / item.decoded.get_size() * item.stored.get_size(),
+                Codec::Truncation(_)
+                | Codec::ByteSwap(_)
+                | Codec::BitFields(_)
+                | Codec::Differences(_)
+                | Codec::BytePlanes(_) => size,
                 _ => size + size / 64 + 1024,
             });
             bytes =
@@ -66,8 +78,18 @@ impl Codec {
                 unshuffle_bytes(&encoded, element_size, &mut decoded);
                 return Ok(decoded);
             }
-            Self::Truncation => {
+            Self::Truncation(min_size) => {
+                ensure!(encoded.len() >= min_size, "it holds {} bytes", encoded.len());
                 encoded.resize(max_size.max(encoded.len()), 0);
+                return Ok(encoded);
+            }
+            Self::ByteSwap(element_size) => {
+                encoded.chunks_mut(element_size).for_each(<[u8]>::reverse);
+                return Ok(encoded);
+            }
+            Self::BitFields(fields) => return fields.decode_bytes(&encoded, max_size),
+            Self::AlternatingRows(row_length) => {
+                reverse_odd_rows(&mut encoded, row_length);
                 return Ok(encoded);
             }
             Self::Conversion(conversion) => return conversion.decode_bytes(&encoded),
@@ -78,11 +100,12 @@ impl Codec {
             Self::BytePlanes(differences) => return differences.decode_byte_planes(encoded),
             Self::Packbits => return Ok(unpack_bits(&encoded)),
             #[cfg(feature = "extended")]
-            Self::Grib(index) => return crate::archives::decode_grib_field(encoded, index),
+            Self::Grib(point_count) => return crate::grib::decode_field(&encoded, point_count),
             #[cfg(feature = "extended")]
             Self::Parquet(column) => return column.decode_bytes(encoded, max_size),
             Self::Zlib => decompress_zlib,
             Self::Lzw => decompress_lzw,
+            Self::RunLengths => decompress_runs,
             Self::Gzip => {
                 |input: &[u8], output: &mut [u8]| inflate_stream(input, output, GZIP_WINDOW_BITS)
             }
@@ -129,6 +152,22 @@ fn decompress_lzw(mut input: &[u8], output: &mut [u8]) -> Result<usize> {
             return Ok(size);
         }
     }
+}
+
+fn decompress_runs(mut input: &[u8], output: &mut [u8]) -> Result<usize> {
+    let mut size = 0;
+    while let Some(&header) = input.split_off_first().filter(|_| size < output.len()) {
+        let (stored_size, length) = match usize::from(header) {
+            128 => continue,
+            header @ ..128 => (header + 1, header + 1),
+            header => (1, 257 - header),
+        };
+        let stored = input.split_off(..stored_size).context("a run is truncated")?;
+        let run = output.get_mut(size..size + length).context("a run exceeds the chunk")?;
+        run.iter_mut().zip(stored.iter().cycle()).for_each(|(target, byte)| *target = *byte);
+        size += length;
+    }
+    Ok(size)
 }
 
 fn strip_checksum(mut bytes: Vec<u8>, compute_checksum: fn(&[u8]) -> u32) -> Result<Vec<u8>> {

@@ -1,5 +1,6 @@
-//! Decoders for the filters that transform elements: those of numcodecs, and TIFF's predictors.
+//! Decoders for the filters that transform elements: those of numcodecs, TIFF and GRIB2.
 
+use crate::bits::BitReader;
 use crate::element::ElementType;
 use crate::program::Number;
 use anyhow::{Result, ensure};
@@ -90,4 +91,32 @@ pub fn unpack_bits(encoded: &[u8]) -> Vec<u8> {
     let Some((unused_count, bytes)) = encoded.split_first() else { return Vec::new() };
     let bits = bytes.iter().flat_map(|byte| (0..8).rev().map(move |bit| byte >> bit & 1));
     bits.take((8 * bytes.len()).saturating_sub(usize::from(*unused_count))).collect()
+}
+
+/// Unsigned elements of `element_size` bytes are stored in `width` bits. Each row starts at a byte.
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct BitFields {
+    width: usize,
+    element_size: usize,
+    row_length: usize,
+}
+
+impl BitFields {
+    /// Decodes the whole rows that fit in `max_size` bytes.
+    pub fn decode_bytes(self, encoded: &[u8], max_size: usize) -> Result<Vec<u8>> {
+        let rows = encoded.chunks_exact((self.row_length * self.width).div_ceil(8));
+        let mut decoded = Vec::with_capacity(max_size);
+        for row in rows.take(max_size / (self.row_length * self.element_size)) {
+            for element in BitReader::new(row).read_integers(self.width, self.row_length)? {
+                decoded.extend(element.to_le_bytes().into_iter().take(self.element_size));
+            }
+        }
+        Ok(decoded)
+    }
+}
+
+pub fn reverse_odd_rows(bytes: &mut [u8], row_length: usize) {
+    let rows = bytes.as_chunks_mut::<4>().0.chunks_mut(row_length);
+    rows.skip(1).step_by(2).for_each(<[_]>::reverse);
 }

@@ -12,8 +12,7 @@
 #![no_main]
 
 mod addressing;
-#[cfg(feature = "extended")]
-mod archives;
+mod bits;
 mod blosc;
 mod chunks;
 mod codecs;
@@ -21,6 +20,8 @@ mod element;
 mod evaluator;
 mod exact_sum;
 mod filters;
+#[cfg(feature = "extended")]
+mod grib;
 mod grouping;
 mod host;
 mod lines;
@@ -28,6 +29,8 @@ mod lines;
 mod matrices;
 mod operators;
 mod packaging;
+#[cfg(feature = "extended")]
+mod parquet_column;
 mod partial;
 mod positions;
 mod program;

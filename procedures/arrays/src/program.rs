@@ -140,6 +140,7 @@ pub struct Axis {
 pub struct Chunk {
     pub input: usize,
     pub offset: u64,
+    /// With codecs, 0 stands for the rest of the input, so that equal steps share their program.
     pub size: usize,
     /// Without codecs, the byte range may be any part of the chunk, starting at this element.
     pub first_element: usize,

@@ -5,7 +5,6 @@ position to a position of its operand. Lowering composes these maps down to the 
 step reads only the chunks that it needs, and no view is ever materialized.
 """
 
-import math
 from collections.abc import Callable, Sequence
 from typing import Any, TypeAlias
 
@@ -94,14 +93,15 @@ class Source(Expression):
     """An array in files, before any CF decoding."""
 
     def __init__(self, stored: StoredArray) -> None:
+        self.chunk_boundaries = stored.list_chunk_boundaries()
         boundaries = blocks.group_chunks(stored.shape, stored.chunk_shape)
+        if stored.chunk_lengths is not None:
+            factor = blocks.SOURCE_BLOCK_ELEMENTS // stored.chunk_shape[0]
+            factor = max(1, min(factor, blocks.SOURCE_BLOCK_CHUNKS))
+            boundaries = (blocks.merge_blocks(self.chunk_boundaries[0], factor),)
         super().__init__(boundaries, stored.encoding.dtype, is_origin=True)
         self.reads_files = True
         self.stored = stored
-        self.chunk_boundaries = tuple(
-            np.arange(math.ceil(length / chunk_length) + 1) * chunk_length
-            for length, chunk_length in zip(stored.shape, stored.chunk_shape, strict=True)
-        )
 
 
 class Elementwise(Expression):

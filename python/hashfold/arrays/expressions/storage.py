@@ -110,6 +110,16 @@ class StoredArray:
     # The NetCDF group, or a hash of the GRIB messages. With `name`, it identifies the array in
     # `file`.
     group: str = ""
+    # The length of each chunk of a one-dimensional array, if they may differ. `chunk_shape` then
+    # has the greatest.
+    chunk_lengths: tuple[int, ...] | None = None
+
+    def list_chunk_boundaries(self) -> tuple[NDArray[np.intp], ...]:
+        """For each axis, the start of each chunk, and the end of the last."""
+        if self.chunk_lengths is not None:
+            return (np.cumsum([0, *self.chunk_lengths]),)
+        pairs = zip(self.shape, self.chunk_shape, strict=True)
+        return tuple(np.arange(math.ceil(length / step) + 1) * step for length, step in pairs)
 
 
 def describe_raw_array(

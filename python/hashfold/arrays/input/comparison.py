@@ -85,8 +85,7 @@ class Comparer:
         if stored.file is not None and (value := cache.find_value(stored.file)):
             return value
         digest = hashlib.sha256()
-        pairs = zip(stored.shape, stored.chunk_shape, strict=True)
-        for coordinates in np.ndindex(*(math.ceil(length / step) for length, step in pairs)):
+        for coordinates in np.ndindex(*(len(axis) - 1 for axis in stored.list_chunk_boundaries())):
             chunk = stored.find_chunk(coordinates)
             digest.update(repr(chunk and (chunk.size, chunk.skipped_codecs)).encode())
             digest.update(b"" if chunk is None else read_chunk(chunk))

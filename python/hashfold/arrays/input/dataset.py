@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, cast
 
+import numpy as np
 import pandas as pd
 import xarray as xr
 from fsspec.implementations.local import LocalFileSystem
@@ -25,7 +26,8 @@ from hashfold.arrays.input.grib import GRIB_OPTIONS, open_grib
 from hashfold.arrays.input.indexing import MIN_PARALLEL_FILE_COUNT, index_files
 from hashfold.arrays.input.listing import Match, convert_read_errors, expand_paths, is_result_tree
 from hashfold.arrays.input.netcdf import HDF5_SIGNATURE, open_netcdf
-from hashfold.arrays.input.parquet import DEFAULT_INDEX_KEY, add_default_indexes, open_parquet
+from hashfold.arrays.input.parquet import TABLE_KEY, open_parquet
+from hashfold.arrays.input.tables import complete_tables, parse_partitions
 from hashfold.arrays.input.versions import add_fingerprints, check_content_hash, read_version
 from hashfold.arrays.input.zarr_store import open_zarr
 from hashfold.arrays.output import hooks  # noqa: F401 (it installs its hooks)
@@ -200,9 +202,9 @@ class Opener:
             return open_file(file, self.options, self.cache)
 
     def _open_file_parts(self, files: Sequence[StoredFile]) -> Iterator[Part]:
-        datasets = add_default_indexes(map(self._open_file, files))
+        dropped_names = np.ravel(self.options.get("drop_variables", [])).tolist()
+        datasets = complete_tables(files, map(self._open_file, files), dropped_names)
         for file, dataset in zip(files, datasets, strict=True):
-            dataset.encoding.pop(DEFAULT_INDEX_KEY, None)
             with name_file(file.path):
                 part = self._prepare_part(file.file_system, file.path, dataset)
             yield part
@@ -213,7 +215,13 @@ class Opener:
             has_sidecars = is_uncached and read_version(file, 0, 4).startswith(TIFF_SIGNATURES)
         if has_sidecars:
             raise series.IrregularFilesError
-        return next(self._open_file_parts([file]))
+        dataset = self._open_file(file)
+        table = dataset.encoding.pop(TABLE_KEY, None)
+        # The types of such columns depend on the other files.
+        if table and (table.untyped_names or parse_partitions(file.path)):
+            raise series.IrregularFilesError
+        with name_file(file.path):
+            return self._prepare_part(file.file_system, file.path, dataset)
 
     def open_zarr_part(self, match: Match) -> Part:
         file_system, path, _ = match

@@ -27,11 +27,14 @@ def import_reader(module_name: str, file: StoredFile, extra: str) -> Any:
 
 @contextlib.contextmanager
 def open_local_copy(
-    file: StoredFile, sidecars: Mapping[str, StoredFile] | None = None
+    file: StoredFile,
+    sidecars: Mapping[str, StoredFile] | None = None,
+    parts: Mapping[int, bytes] | None = None,
 ) -> Iterator[str]:
     """Yields the path of a local file, or of a temporary copy of another.
 
     `sidecars` are copied beside that. Their keys are the suffixes that replace the one of `file`.
+    With `parts` of `file` by their offsets, the copy has zeros elsewhere.
     """
     with open_version(file) as stream:
         if file.file_system is None:
@@ -40,7 +43,12 @@ def open_local_copy(
         with tempfile.TemporaryDirectory(prefix="hashfold-") as directory:
             path = os.path.join(directory, "copy" + os.path.splitext(file.path)[1])
             with open(path, "wb") as copy:
-                shutil.copyfileobj(stream, copy)
+                if parts is None:
+                    shutil.copyfileobj(stream, copy)
+                for offset, contents in (parts or {}).items():
+                    copy.seek(offset)
+                    copy.write(contents)
+                copy.truncate(file.size)
             for suffix, sidecar in (sidecars or {}).items():
                 Path(directory, "copy" + suffix).write_bytes(read_version(sidecar))
             yield path

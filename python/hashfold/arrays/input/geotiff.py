@@ -1,86 +1,97 @@
-"""Opens GeoTIFF files. rioxarray describes the image, and tifffile finds its tiles or strips."""
+"""Opens GeoTIFF files. rioxarray describes the image, and `tiff` finds its tiles or strips."""
 
 import functools
-import math
-from collections.abc import Mapping, Sequence
-from typing import Any
+from codecs import BOM_UTF8
+from collections.abc import Mapping
+from typing import Any, NamedTuple
+from xml.etree import ElementTree
 
 import numpy as np
 import xarray as xr
 
-from hashfold.arrays.expressions.storage import Chunk, Codec, Encoding, StoredArray, StoredFile
+from hashfold.arrays.expressions.storage import Encoding, StoredArray, StoredFile
+from hashfold.arrays.input import tiff
 from hashfold.arrays.input.conventions import RANGE_ATTRIBUTES
 from hashfold.arrays.input.decoding import read_stored_array
-from hashfold.arrays.input.foreign import import_reader, open_local_copy, read_variable
+from hashfold.arrays.input.foreign import import_reader, open_local_copy
 from hashfold.arrays.input.sidecars import TIFF_SIGNATURES as TIFF_SIGNATURES
 from hashfold.arrays.input.sidecars import find_sidecars
-from hashfold.errors import UnsupportedFormatError
+from hashfold.arrays.input.versions import read_version
+from hashfold.errors import InvalidInputError, UnsupportedFormatError
 
-# By the value of the tag `Compression`.
-COMPRESSIONS: dict[int, list[Codec]] = {
-    1: [],
-    5: ["lzw"],
-    8: ["zlib"],
-    32946: ["zlib"],
-    50000: ["zstd"],
-}
-# GDAL converts the other color spaces.
-PLAIN_PHOTOMETRICS = (0, 1, 2, 3)
 VARIABLE_NAME = "band_data"
+MASK_NAME = "mask"
 
 
-def list_codecs(page: Any, dtype: np.dtype[Any], chunk_shape: tuple[int, ...]) -> list[Codec]:
-    """`chunk_shape` is that of bands, rows, columns and interleaved bands."""
-    is_big_endian = dtype.str[0] == ">"
-    if (
-        page.compression not in COMPRESSIONS
-        or page.photometric not in PLAIN_PHOTOMETRICS
-        or (page.bitspersample, page.fillorder, page.imagedepth) != (8 * dtype.itemsize, 1, 1)
-        or page.predictor not in ((1,) if is_big_endian else (1, 2, 3))
-    ):
-        names = ("compression", "photometric", "bitspersample", "fillorder", "predictor")
-        tags = {name: getattr(page, name) for name in names}
-        raise UnsupportedFormatError(f"a TIFF image of {dtype.str} with {tags} is not supported")
-    row = {"distance": chunk_shape[3], "row_length": chunk_shape[2] * chunk_shape[3]}
-    predictors: dict[int, list[Codec]] = {
-        1: [],
-        2: [{"differences": row | {"dtype": f"uint{page.bitspersample}"}}],
-        3: [{"byte_planes": row | {"dtype": dtype.name}}],
-    }
-    # libtiff ignores the predictor of an uncompressed image.
-    compressions = COMPRESSIONS[page.compression]
-    return ["truncation", *(predictors[page.predictor] if compressions else []), *compressions]
+class Image(NamedTuple):
+    file: StoredFile
+    # rasterio's.
+    dataset: Any
+    # The pages of tifffile that may hold its mask, each with its file.
+    masks: list[tuple[StoredFile, Any]]
 
 
-def read_image(file: StoredFile, shape: tuple[int, ...]) -> Any:
-    values = read_variable(file, VARIABLE_NAME, {"engine": "rasterio", "mask_and_scale": False})
+def read_values(file: StoredFile, name: str, shape: tuple[int, ...]) -> Any:
+    rasterio = import_reader("rasterio", file, "geotiff")
+    with open_local_copy(file, find_sidecars(file)) as path, rasterio.open(path) as dataset:
+        values = dataset.read_masks() if name == MASK_NAME else dataset.read()
+    values = values[: shape[0] * shape[3]]
     return values.reshape(shape[0], shape[3], *shape[1:3]).transpose(0, 2, 3, 1)
 
 
-def index_image(file: StoredFile, path: str, nodata_values: Sequence[Any]) -> StoredArray:
-    with import_reader("tifffile", file, "geotiff").TiffFile(path) as tiff:
-        page = tiff.pages.first
-        dtype = np.dtype(page.dtype).newbyteorder(tiff.byteorder)
-        plane_count, _, height, width, sample_count = page.shaped
-        shape = (plane_count, height, width, sample_count)
-        tile_shape = (page.tilelength, page.tilewidth)
-        tile_shape = tile_shape if page.is_tiled else (min(page.rowsperstrip, height), width)
-        chunk_shape = (1, *tile_shape, sample_count)
-        codecs = list_codecs(page, dtype, chunk_shape)
-        counts = [math.ceil(length / step) for length, step in zip(shape, chunk_shape, strict=True)]
-        chunks = {}
-        entries = zip(np.ndindex(*counts), page.dataoffsets, page.databytecounts, strict=True)
-        for coordinates, offset, size in entries:
-            is_short = not page.is_tiled and (coordinates[1] + 1) * tile_shape[0] > height
-            if size > 0:
-                chunks[coordinates] = Chunk(file, offset, size, int(not is_short))
-    if len(chunks) < math.prod(counts) and len(set(map(str, nodata_values))) > 1:
+def check_xml(file: StoredFile) -> None:
+    """GDAL would ignore a truncated sidecar, with its `nodata` and scales."""
+    try:
+        # GDAL accepts text in any 8-bit encoding.
+        ElementTree.fromstring(read_version(file).removeprefix(BOM_UTF8).decode("latin-1"))
+    except ElementTree.ParseError as error:
+        raise InvalidInputError(f"{file.path} is truncated or corrupt: {error}") from error
+
+
+def find_fill_value(image: Image, layout: tiff.Layout) -> float:
+    """What GDAL reads in the omitted chunks: `nodata`, after it has converted that."""
+    fill_values = {}
+    for (plane, row, column, _), chunk in layout.chunks.items():
+        if chunk is None and plane not in fill_values:
+            top, left = row * layout.chunk_shape[1], column * layout.chunk_shape[2]
+            bands = [plane + sample + 1 for sample in range(layout.shape[3])]
+            window = ((top, top + 1), (left, left + 1))
+            fill_values[plane] = image.dataset.read(bands, window=window).ravel()
+    distinct_values = np.unique(list(fill_values.values()) or 0)
+    if len(distinct_values) > 1:
         raise UnsupportedFormatError(
-            f"{file.path} omits tiles, and its bands differ in nodata: {nodata_values}"
+            f"{image.file.path} omits tiles, and its bands differ in nodata: {distinct_values}"
         )
-    encoding = Encoding(dtype, tuple(codecs), nodata_values[0] or 0)
-    read_values = functools.partial(read_image, file, shape)
-    return StoredArray(shape, chunk_shape, encoding, chunks.get, VARIABLE_NAME, read_values, file)
+    return float(distinct_values[0])
+
+
+def read_bands(image: Image, file: StoredFile, page: Any, name: str) -> Any:
+    """A lazy array of bands, rows and columns. `file` holds `page`, the image or its mask."""
+    layout = tiff.describe_page(file, page)
+    fill_value = 0 if name == MASK_NAME else find_fill_value(image, layout)
+    stored = StoredArray(
+        layout.shape,
+        layout.chunk_shape,
+        Encoding(layout.dtype, layout.codecs, fill_value),
+        layout.chunks.get,
+        name,
+        functools.partial(read_values, image.file, name, layout.shape),
+        file,
+    )
+    return read_stored_array(stored).transpose(0, 3, 1, 2).reshape(-1, *layout.shape[1:3])
+
+
+def read_mask(image: Image) -> Any:
+    """It is 0 at missing values, and has one band or as many as the image."""
+    for file, page in image.masks:
+        if (page.imagelength, page.imagewidth) == image.dataset.shape:
+            mask = read_bands(image, file, page, MASK_NAME)
+            is_shared = "per_dataset" in {flag.name for flag in image.dataset.mask_flag_enums[0]}
+            if is_shared or len(mask) == image.dataset.count:
+                return mask[:1] if is_shared else mask
+    raise UnsupportedFormatError(
+        f"the mask of {image.file.path} is no TIFF image of the same shape, in it or in a .msk file"
+    )
 
 
 def mask_nodata(decoded: Any, values: Any, image: Any) -> Any:
@@ -99,44 +110,61 @@ def mask_nodata(decoded: Any, values: Any, image: Any) -> Any:
     return decoded
 
 
-def decode_image(values: Any, image: Any, dtype: np.dtype[Any]) -> Any:
-    """Masks and scales as rioxarray does. `image` is rasterio's dataset."""
-    flags = {flag.name for band_flags in image.mask_flag_enums for flag in band_flags}
+def mask_values(decoded: Any, values: Any, image: Image) -> Any:
+    """Applies the one kind of mask that GDAL has selected."""
+    band_flags = [{flag.name for flag in flags} for flags in image.dataset.mask_flag_enums]
+    if band_flags[0] == {"alpha", "per_dataset"}:
+        is_color = np.array(["alpha" in flags for flags in band_flags])[:, None, None]
+        return np.where(is_color & (values[-1] == 0), np.nan, decoded)
+    if band_flags[0] == {"nodata", "per_dataset"}:
+        markers = np.array(image.dataset.tags()["NODATA_VALUES"].split(), float)
+        is_missing = values == markers.astype(values.dtype)[:, None, None]
+        return np.where(functools.reduce(np.logical_and, is_missing), np.nan, decoded)
+    if all(flags in ({"all_valid"}, {"nodata"}) for flags in band_flags):
+        return mask_nodata(decoded, values, image.dataset)
+    if all(flags == band_flags[0] for flags in band_flags):
+        return np.where(read_mask(image) == 0, np.nan, decoded)
+    raise UnsupportedFormatError(f"the bands of {image.file.path} have the masks {band_flags}")
+
+
+def decode_image(values: Any, image: Image, dtype: np.dtype[Any]) -> Any:
+    """Masks and scales as rioxarray does."""
+    dataset = image.dataset
     # rioxarray reads the first band's tags for all bands.
-    unsigned = (image.tags() | image.tags(1)).get("_Unsigned")
+    unsigned = (dataset.tags() | dataset.tags(1)).get("_Unsigned")
     kind = "u" if unsigned == "true" else "i"
     has_other_sign = unsigned is not None and values.dtype.kind in "iu"
     decoded = values.astype(f"{kind}{values.itemsize}") if has_other_sign else values
-    decoded = decoded.astype(dtype)
-    if "alpha" in flags:
-        is_color = np.arange(image.count)[:, None, None] < image.count - 1
-        decoded = np.where(is_color & (values[-1] == 0), np.nan, decoded)
-    elif "per_dataset" in flags:
-        raise UnsupportedFormatError(f"{image.name} has a mask; pass mask_and_scale=False")
-    elif "nodata" in flags:
-        decoded = mask_nodata(decoded, values, image)
+    decoded = mask_values(decoded.astype(dtype), values, image)
     scales, offsets = (
-        np.array(item, dtype)[:, None, None] for item in (image.scales, image.offsets)
+        np.array(item, dtype)[:, None, None] for item in (dataset.scales, dataset.offsets)
     )
     return decoded * scales + offsets if (scales != 1).any() or offsets.any() else decoded
 
 
 def open_geotiff(file: StoredFile, options: Mapping[str, Any]) -> xr.Dataset:
-    import_reader("rioxarray", file, "geotiff")
     masks = options.get("mask_and_scale", True)
     is_decoded = bool(masks.get(VARIABLE_NAME, True) if isinstance(masks, Mapping) else masks)
+    import_reader("rioxarray", file, "geotiff")
+    sidecars, (pages, parts) = find_sidecars(file), tiff.read_directories(file)
+    mask_pages = [(file, page) for page in pages if page.is_mask and not page.is_reduced]
+    for suffix, sidecar in sidecars.items():
+        if suffix.lower().endswith(".msk"):
+            mask_pages.append((sidecar, tiff.read_directories(sidecar).pages[0]))
+        elif suffix.lower().endswith(".aux.xml"):
+            check_xml(sidecar)
     with (
-        open_local_copy(file, find_sidecars(file) if file.file_system else None) as path,
-        import_reader("rasterio", file, "geotiff").open(path) as image,
+        open_local_copy(file, sidecars, parts) as path,
+        import_reader("rasterio", file, "geotiff").open(path) as gdal_dataset,
         xr.open_dataset(path, engine="rasterio", mask_and_scale=is_decoded) as dataset,
     ):
+        image = Image(file, gdal_dataset, mask_pages)
         variable = dataset.variables.get(VARIABLE_NAME)
         if variable is None or variable.dims != ("band", "y", "x"):
             raise UnsupportedFormatError(f"{file.path} has NetCDF's dimensions in its tags")
-        stored = index_image(file, path, image.nodatavals)
-        values = read_stored_array(stored).transpose(0, 3, 1, 2).reshape(variable.shape)
+        values = read_bands(image, file, pages[0], VARIABLE_NAME)
         # GDAL reads `float16` as `float32`.
-        values = values.astype(image.dtypes[0])
+        values = values.astype(image.dataset.dtypes[0])
         values = decode_image(values, image, variable.dtype) if is_decoded else values
         # The other entries describe the packing, which a derived result does not have.
         encoding = {key: item for key, item in variable.encoding.items() if key == "grid_mapping"}

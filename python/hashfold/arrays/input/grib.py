@@ -1,11 +1,10 @@
-"""Opens GRIB2 files. cfgrib arranges the messages, and each of them is one chunk."""
+"""Opens GRIB2 files. cfgrib arranges the fields, and each of them is one chunk."""
 
 import functools
 import os
-import struct
 import tempfile
-from collections.abc import Mapping
-from typing import IO, Any
+from collections.abc import Iterator, Mapping
+from typing import IO, Any, NamedTuple
 
 import numpy as np
 import xarray as xr
@@ -13,71 +12,153 @@ import xarray as xr
 from hashfold import _native
 from hashfold.arrays.array import LazyArray
 from hashfold.arrays.expressions.nodes import Source
-from hashfold.arrays.expressions.storage import Chunk, Encoding, StoredArray, StoredFile
+from hashfold.arrays.expressions.storage import Chunk, Codec, Encoding, StoredArray, StoredFile
 from hashfold.arrays.input.foreign import import_reader, open_local_copy, read_variable
-from hashfold.errors import UnsupportedFormatError
+from hashfold.errors import InvalidInputError, UnsupportedFormatError
 
 GRIB_OPTIONS = """encode_cf errors extra_coords filter_by_keys ignore_keys read_keys squeeze
     time_dims""".split()  # noqa: SIM905
 DECODING_OPTIONS = ("decode_coords", "decode_timedelta", "decode_times", "drop_variables")
+START_MARKER, END_MARKER = b"GRIB", b"7777"
 INDICATOR_BYTES = 16
-# Up to the number of groups in the data representation section of complex packing.
-SECTION_START_BYTES = 35
-DATA_SECTION = 7
-NO_BITMAP = 255
+SECTION_HEADER_BYTES = 5
+GRID_SECTION, REPRESENTATION_SECTION, BITMAP_SECTION, DATA_SECTION = 3, 5, 6, 7
+OWN_BITMAP, PREVIOUS_BITMAP = b"\0", b"\xfe"
+# The data representation templates that `procedures/arrays/src/grib.rs` decodes.
+TEMPLATES = (0, 2, 3, 4, 40, 41, 42, 200)
+
+# In cfgrib: a message's offset, with the field's index unless that is 0.
+FieldId = int | tuple[int, int]
 
 
-def read_section_starts(stream: IO[bytes], field_index: int) -> dict[int, bytes]:
-    """By number, the first bytes of a field's sections. `stream` is after the indicator."""
-    sections: dict[int, bytes] = {}
-    while field_index >= 0:
-        offset, start = stream.tell(), stream.read(SECTION_START_BYTES)
-        if len(start) < 5 or (size := int.from_bytes(start[:4])) < 5:
-            raise UnsupportedFormatError(f"a GRIB2 message has no section at offset {offset}")
-        sections[start[4]] = start[:size]
-        field_index -= start[4] == DATA_SECTION
-        stream.seek(offset + size)
-    return sections
+class Field(NamedTuple):
+    # The sections 5 to 7, from the section of an earlier field's bitmap if it reuses that.
+    chunk: Chunk
+    grid_section: bytes
+    template: int
 
 
-def find_constant(sections: dict[int, bytes]) -> float | None:
-    """The value of a field without packed data, of a kind that the kernels' decoder refuses."""
-    representation, has_bitmap = sections[5], sections[6][5] != NO_BITMAP
-    if int.from_bytes(representation[5:9]) == 0:
-        return np.nan
-    is_complex = int.from_bytes(representation[9:11]) in (2, 3)
-    if is_complex and int.from_bytes(representation[31:35]) == 0 and not has_bitmap:
-        # As in ecCodes, a field without groups has its reference value, unscaled.
-        return float(struct.unpack(">f", representation[11:15])[0])
-    return None
+def list_fields(
+    file: StoredFile, stream: IO[bytes], message_offset: int, size: int
+) -> Iterator[tuple[FieldId, Field]]:
+    offset, end = message_offset + INDICATOR_BYTES, message_offset + size - len(END_MARKER)
+    index, number, start, bitmap_offset, grid_section, template = 0, 0, offset, offset, b"", 0
+    while offset < end or number != DATA_SECTION:
+        stream.seek(offset)
+        header = stream.read(SECTION_HEADER_BYTES)
+        section_size, number = int.from_bytes(header[:4]), header[-1]
+        if not SECTION_HEADER_BYTES <= section_size <= end - offset:
+            raise InvalidInputError(f"{file.path} has no valid GRIB2 section at offset {offset}")
+        if number == GRID_SECTION:
+            grid_section = stream.read(section_size - SECTION_HEADER_BYTES)
+        elif number == REPRESENTATION_SECTION:
+            start, template = offset, int.from_bytes(stream.read(6)[4:])
+        elif number == BITMAP_SECTION:
+            indicator = stream.read(1)
+            bitmap_offset = offset if indicator == OWN_BITMAP else bitmap_offset
+            start = bitmap_offset if indicator == PREVIOUS_BITMAP else start
+        offset += section_size
+        if number == DATA_SECTION:
+            field_id = (message_offset, index) if index else message_offset
+            yield field_id, Field(Chunk(file, start, offset - start), grid_section, template)
+            index += 1
 
 
-def read_messages(file: StoredFile, path: str, name: str, array: Any, options: Any) -> Any:
-    """`array` is cfgrib's `OnDiskArray`. Returns a lazy array."""
-    chunks, field_indexes = {}, set()
-    constants = np.full(array.shape[: -array.geo_ndim] + (1,) * array.geo_ndim, np.nan, "f4")
+def index_fields(file: StoredFile, path: str) -> dict[FieldId, Field]:
+    """The fields of edition 2. Fails if any message is incomplete, which cfgrib would skip."""
+    eccodes = import_reader("eccodes", file, "grib")
+    try:
+        ranges = list(eccodes.codes_extract_offsets_sizes(path, eccodes.CODES_PRODUCT_GRIB, True))
+    except eccodes.CodesInternalError as error:
+        raise InvalidInputError(
+            f"{file.path} has a truncated or corrupt GRIB message: {error}"
+        ) from error
+    fields: dict[FieldId, Field] = {}
     with open(path, "rb") as stream:
-        for position, (field_id, *_) in array.field_id_index.items():
-            offset, field_index = field_id if isinstance(field_id, tuple) else (field_id, 0)
-            stream.seek(offset)
-            indicator = stream.read(INDICATOR_BYTES)
-            if indicator[:4] != b"GRIB" or indicator[7] != 2:
-                raise UnsupportedFormatError(
-                    f"{name} in {file.path} has no GRIB2 message at offset {offset}; convert "
-                    "edition 1 with `grib_set -s edition=2`"
+        end = 0
+        for offset, size in [*ranges, (file.size, 0)]:
+            stream.seek(end)
+            # Bulletins have text between their messages, and some writers pad them with zeros.
+            gap = stream.read(offset - end)
+            has_end = END_MARKER in gap and b"\0" in gap.rpartition(END_MARKER)[0].lstrip(b"\0")
+            has_start = size == 0 and gap.endswith((b"G", b"GR", b"GRI"))
+            if has_end or has_start or START_MARKER in gap:
+                raise InvalidInputError(
+                    f"{file.path} has a truncated or corrupt GRIB message after offset {end}"
                 )
-            coordinates = (*position, *[0] * array.geo_ndim)
-            if (constant := find_constant(read_section_starts(stream, field_index))) is None:
-                chunks[coordinates] = Chunk(file, offset, int.from_bytes(indicator[8:]))
-            else:
-                constants[coordinates] = constant
-            field_indexes.add(field_index)
-    if len(field_indexes) != 1:
-        raise UnsupportedFormatError(f"{name} has several positions in the messages of {file.path}")
+            if stream.read(INDICATOR_BYTES)[7:8] == b"\2":
+                fields.update(list_fields(file, stream, offset, size))
+            end = offset + size
+    return fields
+
+
+class Grid(NamedTuple):
+    # Equal for fields whose decoded values belong to the same points.
+    points: bytes
+    has_alternating_rows: bool
+    has_consecutive_columns: bool
+
+
+def read_grid(array: Any, field_id: FieldId, grid_section: bytes, is_compared: bool) -> Grid:
+    """Computes `points` only if `is_compared`."""
+    message = array.index.fieldset[field_id]
+    # As in cfgrib, the rows of a grid with one dimension are not reversed.
+    has_alternating_rows = array.geo_ndim == 2 and bool(message.get("alternativeRowScanning"))
+    points = grid_section
+    if is_compared and array.geo_ndim == 2:
+        message["alternativeRowScanning"] = 0
+        points = np.array([message["latitudes"], message["longitudes"]]).tobytes()
+    return Grid(points, has_alternating_rows, bool(message.get("jPointsAreConsecutive")))
+
+
+def read_fields(
+    file: StoredFile, fields: Mapping[FieldId, Field], name: str, variable: Any, options: Any
+) -> LazyArray:
+    """`variable` is cfgrib's. It has the coordinates of its first field, whatever the others'."""
+    array, grid_fields = variable.data, dict[bytes, FieldId]()
+    field_ids = {position: items[0] for position, items in array.field_id_index.items()}
+    for field_id in field_ids.values():
+        if (field := fields.get(field_id)) is None:
+            raise UnsupportedFormatError(
+                f"{name} in {file.path} has no GRIB2 message at offset {field_id}; convert "
+                "edition 1 with `grib_set -s edition=2`"
+            )
+        if field.template not in TEMPLATES:
+            raise UnsupportedFormatError(
+                f"{name} in {file.path} has the unsupported data representation template "
+                f"5.{field.template} at offset {field.chunk.offset}; convert it with "
+                "`grib_set -r -s packingType=grid_ccsds`"
+            )
+        grid_fields.setdefault(field.grid_section, field_id)
+    grids = {
+        section: read_grid(array, field_id, section, len(grid_fields) > 1)
+        for section, field_id in grid_fields.items()
+    }
+    if len({grid.points for grid in grids.values()}) > 1:
+        raise UnsupportedFormatError(
+            f"{name} in {file.path} has different grids or scanning modes in the messages at the "
+            f"offsets {list(grid_fields.values())}; select one with filter_by_keys"
+        )
+    field_shape = array.shape[-array.geo_ndim :]
+    is_transposed = any(grid.has_consecutive_columns for grid in grids.values())
+    if is_transposed and variable.dimensions[-1] == "longitude" and min(field_shape) > 1:
+        raise UnsupportedFormatError(
+            f"{name} in {file.path} has jPointsAreConsecutive=1, for which cfgrib gives the values "
+            "wrong coordinates"
+        )
+    codecs: list[Codec] = [{"grib": int(np.prod(field_shape))}]
+    if any(grid.has_alternating_rows for grid in grids.values()):
+        codecs.insert(0, {"alternating_rows": field_shape[-1]})
+    chunks = {}
+    for position, field_id in field_ids.items():
+        field = fields[field_id]
+        skips_reversal = len(codecs) > 1 and not grids[field.grid_section].has_alternating_rows
+        chunk = field.chunk._replace(skipped_codecs=int(skips_reversal))
+        chunks[*position, *[0] * array.geo_ndim] = chunk
     stored = StoredArray(
         array.shape,
-        (1,) * (len(array.shape) - array.geo_ndim) + array.shape[-array.geo_ndim :],
-        Encoding(np.dtype("<f4"), ({"grib": field_indexes.pop()},), np.nan),
+        (1,) * (len(array.shape) - array.geo_ndim) + field_shape,
+        Encoding(np.dtype("<f4"), tuple(codecs), np.nan),
         chunks.get,
         name,
         functools.partial(
@@ -85,36 +166,35 @@ def read_messages(file: StoredFile, path: str, name: str, array: Any, options: A
         ),
         file,
         # The options select the messages, so one name can stand for different ones.
-        group=_native.hash_blob(
-            repr([(key, item.offset) for key, item in chunks.items()]).encode()
-        ),
+        group=_native.hash_blob(repr(field_ids).encode()),
     )
-    values: Any = LazyArray(Source(stored))
-    is_stored = np.isnan(constants)
-    return values if is_stored.all() else np.where(is_stored, values, constants)
+    return LazyArray(Source(stored))
 
 
 def open_grib(file: StoredFile, options: Mapping[str, Any]) -> xr.Dataset:
     cfgrib = import_reader("cfgrib", file, "grib")
-    own_options = {name: options[name] for name in GRIB_OPTIONS if name in options}
+    # By default, cfgrib omits a variable whose coordinates differ from an earlier one's.
+    own_options = {"errors": "raise"} | {x: options[x] for x in GRIB_OPTIONS if x in options}
     decoding = {name: options[name] for name in DECODING_OPTIONS if name in options}
     with open_local_copy(file) as path, tempfile.TemporaryDirectory() as directory:
+        fields = index_fields(file, path)
         # By default, cfgrib writes its index beside the file.
         indexed: Any = own_options | {"indexpath": os.path.join(directory, "{short_hash}.idx")}
-        arrays = cfgrib.open_file(path, **indexed).variables
+        try:
+            raw_variables = cfgrib.open_file(path, **indexed).variables
+        except cfgrib.DatasetBuildError as error:
+            raise InvalidInputError(
+                f"the messages of {file.path} do not form one dataset; select some with "
+                f"filter_by_keys: {error.args[0]}"
+            ) from error
         with xr.open_dataset(path, engine="cfgrib", **indexed, **decoding) as dataset:
             variables = {}
             for name, variable in dataset.data_vars.items():
-                array = arrays[name].data
-                if not isinstance(array, cfgrib.dataset.OnDiskArray):
+                if not isinstance(raw_variables[name].data, cfgrib.dataset.OnDiskArray):
                     # With `decode_coords=False`, scalar coordinates are data variables.
                     variables[name] = variable.variable.load()
                     continue
-                values = read_messages(file, path, str(name), array, own_options)
-                field = array.index.get_field(next(iter(array.field_id_index.values()))[0])
-                if array.geo_ndim == 2 and field.get("alternativeRowScanning", False):
-                    is_reversed = np.arange(array.shape[-2])[:, None] % 2 == 1
-                    values = np.where(is_reversed, values[..., ::-1], values)
+                values = read_fields(file, fields, str(name), raw_variables[name], own_options)
                 variables[name] = xr.Variable(variable.dims, values, variable.attrs)
             coordinates = dataset.coords.to_dataset().load().coords
             # The history holds the present time, and the path of a copy.

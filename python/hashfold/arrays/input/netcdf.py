@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import io
 import math
 import threading
 from collections.abc import Iterator, Mapping
@@ -288,9 +289,14 @@ class ClassicHeader:
         # A sole record variable is not padded.
         padding = sum(-size % 4 for size in record_sizes) if len(record_sizes) > 1 else 0
         self._record_size = sum(record_sizes) + padding
-        for end, has_records in ends:
-            if record_count > 0 or not has_records:
-                self._check_end(end + has_records * (record_count - 1) * self._record_size)
+        data_ends = [
+            end + has_records * (record_count - 1) * self._record_size
+            for end, has_records in ends
+            if record_count > 0 or not has_records
+        ]
+        self.data_end = max(data_ends, default=file_size)
+        self._check_end(self.data_end)
+        self.has_unaligned_records = record_count > 0 and self._record_size % 4 != 0
 
     def _check_end(self, end: int) -> None:
         if end > self._file_size:
@@ -397,6 +403,9 @@ def open_netcdf(file: StoredFile, group: str) -> Iterator[ClassicContainer | Hdf
                 raise InvalidInputError(f"{file.path} is NetCDF-3, so it has no group {group!r}")
             header = ClassicHeader(stream, file.size)
             stream.seek(0)
+            # SciPy would take the padding after such records for a part of them, and fail.
+            if header.has_unaligned_records and header.data_end < file.size:
+                source = io.BytesIO(stream.read(header.data_end))
             with xr.open_dataset(source, engine="scipy", **RAW_OPTIONS) as dataset:
                 yield ClassicContainer(file, header, correct_names(dataset))
         elif signature == HDF5_SIGNATURE:

@@ -1,9 +1,10 @@
 """Opens Parquet files as datasets along `index`. A column's part of a row group is one chunk."""
 
 import functools
-import re
-from collections.abc import Iterable, Iterator, Mapping
-from typing import Any
+import itertools
+from collections import Counter
+from collections.abc import Mapping
+from typing import Any, NamedTuple
 
 import numpy as np
 import xarray as xr
@@ -12,13 +13,13 @@ from hashfold.arrays.array import LazyArray, convert_to_lazy
 from hashfold.arrays.expressions.nodes import MAX_EXACT_INTEGER, Source
 from hashfold.arrays.expressions.storage import Chunk, Encoding, StoredArray, StoredFile
 from hashfold.arrays.input.foreign import import_reader
-from hashfold.arrays.input.versions import open_version, read_version
-from hashfold.errors import InvalidInputError, UnsupportedFormatError
+from hashfold.arrays.input.versions import open_version
+from hashfold.errors import UnsupportedFormatError
 
 DIMENSION = "index"
 UNNAMED_INDEX = "__index_level_0__"
-# In a dataset's encoding: whether its index is omitted, since it only numbers the rows from 0.
-DEFAULT_INDEX_KEY = "has_default_index"
+# In the encoding of a Parquet file's dataset: its `Table`.
+TABLE_KEY = "parquet_table"
 PHYSICAL_TYPES = {
     "BOOLEAN": "bool",
     "INT32": "int32",
@@ -26,10 +27,17 @@ PHYSICAL_TYPES = {
     "FLOAT": "float32",
     "DOUBLE": "float64",
 }
-COMPRESSIONS = ("gzip", "snappy", "uncompressed", "zstd")
-# In Thrift's compact protocol, the fields 1 to 4 of a `PageHeader`. The optional fourth is `crc`.
-CHECKSUM_HEADER = re.compile(rb"(\x15[\x80-\xff]{0,4}[\x00-\x7f]){4}")
-CHECKSUM_HEADER_BYTES = 24
+COMPRESSIONS = ("gzip", "lz4", "snappy", "uncompressed", "zstd")
+
+
+class Table(NamedTuple):
+    """What the dataset of one file omits, since it depends on the other files."""
+
+    row_count: int
+    # Whether the unnamed index only numbers the rows from 0.
+    has_default_index: bool
+    # The columns of the type `null`.
+    untyped_names: list[str]
 
 
 def create_reader(file: StoredFile, stream: Any) -> Any:
@@ -42,25 +50,10 @@ def find_first_page(column: Any) -> int:
     return min(filter(None, [column.dictionary_page_offset, column.data_page_offset]), default=0)
 
 
-def verify_checksums(file: StoredFile, reader: Any, name: str, index: int, offset: int) -> None:
-    """Reads the leaf column `index` if its page at `offset` has a CRC, which the kernels ignore."""
-    if not CHECKSUM_HEADER.match(read_version(file, offset, offset + CHECKSUM_HEADER_BYTES)):
-        return
-    for group_index in range(reader.num_row_groups):
-        try:
-            reader.reader.read_row_group(group_index, [index])
-        except OSError as error:
-            if "checksum" not in str(error):
-                raise
-            raise InvalidInputError(
-                f"{name} is corrupt in row group {group_index} of {file.path}: {error}"
-            ) from error
-
-
-def read_column(file: StoredFile, name: str, index: int, group_index: int) -> Any:
+def read_column(file: StoredFile, name: str, index: int, group_indexes: list[int]) -> Any:
     with open_version(file) as stream:
-        reader = create_reader(file, stream)
-        return load_column(file, name, reader.reader.read_row_group(group_index, [index])[name])
+        table = create_reader(file, stream).reader.read_row_groups(group_indexes, [index])
+        return load_column(file, name, table[name])
 
 
 def has_nulls(reader: Any, index: int, columns: list[Any]) -> bool:
@@ -88,38 +81,49 @@ def load_column(file: StoredFile, name: str, column: Any) -> Any:
 def index_column(file: StoredFile, reader: Any, name: str, dtype: np.dtype[Any]) -> Any:
     metadata, parts = reader.metadata, list[LazyArray]()
     index = reader.reader.column_paths.index([name])
-    groups = [metadata.row_group(item) for item in range(metadata.num_row_groups)]
-    columns = [group.column(index) for group in groups]
+    groups = {item: metadata.row_group(item) for item in range(metadata.num_row_groups)}
+    columns = {key: group.column(index) for key, group in groups.items() if group.num_rows > 0}
     is_optional = reader.schema.column(index).max_definition_level > 0
     stored_type = (
         "u" * (dtype.kind == "u") + PHYSICAL_TYPES[reader.schema.column(index).physical_type]
     )
     # As in pandas.
-    if dtype.kind != "f" and is_optional and has_nulls(reader, index, columns):
+    if dtype.kind != "f" and is_optional and has_nulls(reader, index, [*columns.values()]):
         dtype = np.dtype(np.float64)
-    for group_index, (group, column) in enumerate(zip(groups, columns, strict=True)):
-        if (compression := column.compression.lower()) not in COMPRESSIONS or column.file_path:
+    for compression, run in itertools.groupby(columns, lambda key: columns[key].compression):
+        group_indexes, chunks = list(run), dict[tuple[int, ...], Chunk]()
+        if compression.lower() not in COMPRESSIONS:
             raise UnsupportedFormatError(
-                f"{name} in {file.path} is in another file, or {compression} is not one of "
+                f"{name} in {file.path} has the compression {compression}, which is not one of "
                 f"{COMPRESSIONS}"
             )
+        for group_index in group_indexes:
+            column = columns[group_index]
+            chunk = Chunk(file, find_first_page(column), column.total_compressed_size)
+            if column.file_path or not 0 < chunk.size <= file.size - chunk.offset:
+                raise UnsupportedFormatError(
+                    f"row group {group_index} of {name} is not within {file.path}"
+                )
+            chunks[(len(chunks),)] = chunk
         codec = {
             "stored": stored_type,
             "decoded": dtype.name,
-            "compression": compression,
+            "compression": compression.lower(),
             "is_optional": is_optional,
         }
-        offset = find_first_page(column)
-        if group.num_rows > 0 and not parts:
-            verify_checksums(file, reader, name, index, offset)
-        chunks = {(0,): Chunk(file, offset, column.total_compressed_size)}
-        shape, encoding = (group.num_rows,), Encoding(dtype, ({"parquet": codec},))
-        read_values = functools.partial(read_column, file, name, index, group_index)
-        find_chunk: Any = chunks.get
+        lengths = tuple(groups[key].num_rows for key in group_indexes)
         stored = StoredArray(
-            shape, shape, encoding, find_chunk, name, read_values, file, group=str(group_index)
+            (sum(lengths),),
+            (max(lengths),),
+            Encoding(dtype, ({"parquet": codec},)),
+            chunks.get,
+            name,
+            functools.partial(read_column, file, name, index, group_indexes),
+            file,
+            group=str(group_indexes[0]),
+            chunk_lengths=lengths,
         )
-        parts += [LazyArray(Source(stored))] if group.num_rows > 0 else []
+        parts.append(LazyArray(Source(stored)))
     return np.concatenate(parts) if parts else np.zeros(0, dtype)
 
 
@@ -142,41 +146,38 @@ def list_range_indexes(schema: Any, row_count: int) -> dict[str, Any]:
 
 
 def open_parquet(file: StoredFile, options: Mapping[str, Any]) -> xr.Dataset:
-    """Columns of other types than numbers and booleans are loaded, as coordinates."""
+    """Columns of other types than numbers and booleans are loaded, as coordinates.
+
+    `complete_tables` adds the columns that depend on the other files.
+    """
     types = import_reader("pyarrow.types", file, "parquet")
     dropped = np.ravel(options.get("drop_variables", [])).tolist()
-    variables, coordinates = {}, {}
+    variables, coordinates, untyped_names = {}, {}, []
     with open_version(file) as stream:
         reader = create_reader(file, stream)
-        for field in (field for field in reader.schema_arrow if field.name not in dropped):
+        fields = [field for field in reader.schema_arrow if field.name not in dropped]
+        name_counts = Counter(field.name for field in fields)
+        if repeated_names := [name for name, count in name_counts.items() if count > 1]:
+            raise UnsupportedFormatError(
+                f"{file.path} has several columns for each of the names {repeated_names}; rename "
+                "them, or pass drop_variables"
+            )
+        for field in fields:
             tests = (types.is_boolean, types.is_integer, types.is_float32, types.is_float64)
-            if field.name != DIMENSION and any(test(field.type) for test in tests):
+            if types.is_null(field.type):
+                untyped_names.append(field.name)
+            elif field.name != DIMENSION and any(test(field.type) for test in tests):
                 dtype = np.dtype(field.type.to_pandas_dtype())
                 variables[field.name] = (DIMENSION, index_column(file, reader, field.name, dtype))
             else:
                 column = reader.read([field.name])[field.name]
                 coordinates[field.name] = (DIMENSION, load_column(file, field.name, column))
-        indexes = list_range_indexes(reader.schema_arrow, reader.metadata.num_rows)
+        row_count = reader.metadata.num_rows
+        indexes = list_range_indexes(reader.schema_arrow, row_count)
     for name, labels in indexes.items():
         if name not in dropped and labels is not None:
             variables[name] = (DIMENSION, labels if name == DIMENSION else convert_to_lazy(labels))
     dataset = xr.Dataset(variables, coordinates)
-    if UNNAMED_INDEX in indexes and UNNAMED_INDEX not in dataset and DIMENSION in dataset.dims:
-        dataset.encoding[DEFAULT_INDEX_KEY] = True
+    has_default_index = UNNAMED_INDEX in indexes and UNNAMED_INDEX not in dataset
+    dataset.encoding[TABLE_KEY] = Table(row_count, has_default_index, untyped_names)
     return dataset
-
-
-def add_default_indexes(datasets: Iterable[xr.Dataset]) -> Iterator[xr.Dataset]:
-    """Adds the omitted indexes if any of `datasets` has an unnamed one, so that none gets NaN."""
-    pending, has_index = [], False
-    for dataset in datasets:
-        has_index |= UNNAMED_INDEX in dataset.data_vars
-        pending.append(dataset)
-        if has_index or DEFAULT_INDEX_KEY not in pending[0].encoding:
-            for item in pending:
-                if DEFAULT_INDEX_KEY in item.encoding:
-                    labels = np.arange(item.sizes[DIMENSION], dtype=np.int64)
-                    item[UNNAMED_INDEX] = (DIMENSION, convert_to_lazy(labels))
-                yield item
-            pending = []
-    yield from pending

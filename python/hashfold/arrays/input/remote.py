@@ -2,6 +2,7 @@
 
 import os
 import posixpath
+import re
 import tempfile
 import warnings
 from collections.abc import Iterable, Iterator, Mapping, Sequence
@@ -240,6 +241,9 @@ def store_dataset(
     )
     sidecars = collect_sidecars(match.file for match in matches if match.file)
     root = posixpath.commonpath([posixpath.dirname(normalize_path(item.path)) for item in matches])
+    # The directories of partitions hold the values of columns.
+    if any(match.path.lower().endswith((".parq", ".parquet", ".pq")) for match in matches):
+        root = re.sub("/[^/=]+=.*", "", root) or "/"
     files = list_matched_files(matches, root)
     files |= {posixpath.relpath(normalize_path(path), root): x for path, x in sidecars.items()}
     hashes = upload_local_files([file for file in files.values() if not file.file_system], client)

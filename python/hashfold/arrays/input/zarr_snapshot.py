@@ -13,7 +13,7 @@ from hashfold.arrays.expressions.storage import StoredFile, plan_listings
 from hashfold.arrays.input.listing import find_entry, list_files, match_names
 from hashfold.arrays.input.versions import check_version, create_change_error, read_version
 from hashfold.arrays.output.staging import INTERNAL_PREFIXES
-from hashfold.errors import InvalidInputError
+from hashfold.errors import InvalidInputError, UnsupportedFormatError
 
 METADATA_NAMES = (".zarray", ".zattrs", ".zgroup", "zarr.json")
 
@@ -130,6 +130,11 @@ class SnapshotStore(Store):
             for match in await asyncio.to_thread(match_names, self.file_system, path, pattern):
                 name = match.path.rpartition("/")[2]
                 if match.file is None and not name.startswith(INTERNAL_PREFIXES):
+                    # Zarr would look for it with a slash instead, and omit it.
+                    if "\\" in name:
+                        raise UnsupportedFormatError(
+                            f"Zarr cannot open {match.path}, whose name has a backslash; rename it"
+                        )
                     yield name
 
     async def list_prefix(self, prefix: str) -> AsyncIterator[str]:

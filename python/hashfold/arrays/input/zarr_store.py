@@ -158,7 +158,11 @@ def create_shard_reader(
         if file is None:
             return None
         offset, size = read_index(file)[tuple(inner for _, inner in pairs)].tolist()
-        return None if offset == ABSENT_SHARD_ENTRY else Chunk(file, offset, size)
+        if offset == size == ABSENT_SHARD_ENTRY:
+            return None
+        if not 0 < size <= file.size - offset:
+            raise InvalidInputError(f"the shard {file.path} is truncated, or its index is corrupt")
+        return Chunk(file, offset, size)
 
     return find_chunk
 
@@ -260,7 +264,12 @@ def index_zarr_array(store: SnapshotStore, array: Any) -> StoredArray:
             return file.file_system.locate_chunk(file)
         return None if file is None else Chunk(file, 0, file.size)
 
+    def find_shard(coordinates: Coordinates) -> StoredFile | None:
+        return find_file(tuple(coordinates[axis] for axis in np.argsort(shard_order).tolist()))
+
     find_chunk: ChunkFinder = find_whole_file
+    # The array's axis for each axis of the coordinates that `find_chunk` takes.
+    shard_order = list(range(array.ndim))
     if array.metadata.zarr_format == 2:
         metadata = json.loads(store.read_key(f"{array.path}/.zarray") or b"")
         dtype = np.dtype(metadata["dtype"])
@@ -271,9 +280,13 @@ def index_zarr_array(store: SnapshotStore, array: Any) -> StoredArray:
     else:
         metadata = json.loads(store.read_key(f"{array.path}/zarr.json") or b"")
         items = metadata["codecs"]
-        if [item["name"] for item in items] == ["sharding_indexed"]:
-            configuration = items[0]["configuration"]
-            find_chunk = create_shard_reader(find_file, chunk_shape, configuration)
+        *outer_items, last_item = items
+        is_sharded = last_item["name"] == "sharding_indexed"
+        if is_sharded and all(item["name"] == "transpose" for item in outer_items):
+            configuration = last_item["configuration"]
+            shard_order = CodecChain(outer_items, array.dtype, chunk_shape).axis_order
+            shard_shape = [chunk_shape[axis] for axis in shard_order]
+            find_chunk = create_shard_reader(find_shard, shard_shape, configuration)
             items, chunk_shape = configuration["codecs"], configuration["chunk_shape"]
         chain = CodecChain(items, array.dtype, chunk_shape)
         dtype, order, codecs = (
@@ -297,14 +310,15 @@ def index_zarr_array(store: SnapshotStore, array: Any) -> StoredArray:
     fill_value = array.fill_value
     if fill_value is None and listing.is_unwritten:
         fill_value = DEFAULT_FILL_VALUES.get(dtype.name)
+    axis_order = tuple(shard_order[axis] for axis in order)
     return StoredArray(
-        tuple(array.shape[axis] for axis in order),
+        tuple(array.shape[axis] for axis in axis_order),
         tuple(chunk_shape[axis] for axis in order),
         Encoding(dtype, tuple(codecs), float(fill_value or 0)),
         find_stored_chunk,
         array.basename,
         functools.partial(array.__getitem__, ...),
-        axis_order=tuple(order),
+        axis_order=axis_order,
         has_missing_chunks=listing.has_missing_chunks,
         ambiguity=listing.ambiguity,
     )
@@ -385,7 +399,7 @@ def open_zarr(
         raise FileNotFoundError(
             f"the directory {path} is no Zarr group. For files in it, pass a pattern such as "
             f"{path}/*.nc. Hive-partitioned Parquet is not supported as one dataset: pass "
-            f"{path}/**/*.parquet with concat_dim='index', which omits the partitions' columns"
+            f"{path}/**/*.parquet with concat_dim='index'"
         ) from None
     options |= {"consolidated": False, "decode_cf": False, "create_default_indexes": False}
     with xr.open_dataset(store, engine="zarr", **options) as dataset:

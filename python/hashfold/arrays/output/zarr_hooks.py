@@ -16,6 +16,7 @@ from hashfold.arrays.output.value_hooks import update_stored_attributes
 from hashfold.arrays.planning.results import (
     COMPUTATION_ATTRIBUTE,
 )
+from hashfold.errors import InvalidInputError
 
 # Zarr deletes a chunk that holds only the fill value, which a manifest would then report as lost.
 # Other programs store empty strings, but not this noncharacter.
@@ -82,6 +83,11 @@ def write_zarr_variables(
     ]
     keep_manifests_valid(store, variables, existing)
     if writer is not None:
+        if invalid_names := [name for name in variables if {*str(name)} & {"/", "\\"}]:
+            raise InvalidInputError(
+                f"Zarr takes a slash or a backslash for the end of a group's name, so readers "
+                f"would not find the variables {invalid_names}; rename them"
+            )
         writer.writes_region = store._write_region is not None
         writer.store.encodings |= {
             existing[name].path: format_encoding(existing[name])

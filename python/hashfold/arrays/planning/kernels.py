@@ -7,7 +7,7 @@ from hashfold.errors import UnsupportedOperationError
 from hashfold.graph import Graph, Node
 
 # A test compares this with the bundled module, so the kernels cannot change unnoticed.
-KERNELS_HASH = "cbe0644456a2fdc951a620b27eda3c35e8cce87e457d9c8299f07ece8c39108c"
+KERNELS_HASH = "07b0b340b2e3211ae6a85a8ae108c271331b2f9391f47edd9b9ebc01d4aab2b6"
 # By the hash of earlier kernels, a commit whose package writes their programs.
 EARLIER_COMMITS = {
     "51d73e59f38b12f8238b47a6f1f7f46ce9f83fc5f662dc2ad3e506c834e29259": "e766293",
@@ -15,6 +15,7 @@ EARLIER_COMMITS = {
     "1722d9d0220db9e32687b7a6cf5615bda21478e337aaf10e11706695596ea104": "72822ca",
     "b06add00bd90f2b8228618affc4aa0c2446d2003bb42eb008cc8926a4226e804": "437c4ec",
     "63aec9f41ab710e081d53656ba9e557fe34248b728506108424fb7f4c9a89766": "c489607",
+    "cbe0644456a2fdc951a620b27eda3c35e8cce87e457d9c8299f07ece8c39108c": "ca8a570d",
 }
 # The codecs and functions of a program that only the extended module has.
 EXTENDED_FEATURES = re.compile(r'\{"(factorization|fourier|grib|parquet)":')
