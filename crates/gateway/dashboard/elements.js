@@ -75,3 +75,7 @@ export function formatDuration(microseconds) {
   if (microseconds < 1e6) return `${(microseconds / 1e3).toFixed(1)} ms`;
   return `${(microseconds / 1e6).toFixed(2)} s`;
 }
+
+export function sumValues(rows, key) {
+  return rows.reduce((sum, row) => sum + (row[key] ?? 0), 0);
+}

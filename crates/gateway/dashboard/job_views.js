@@ -98,7 +98,7 @@ export function renderJob({ job, message }) {
     ["Memo hits", formatCount(job.memo_hit_count)],
     // Transfers are counted only for the cluster's first tenant.
     ...(job.transferred_bytes ? [["Transferred", formatBytes(job.transferred_bytes)]] : []),
-    ["Price", formatQuantity(job.price, "credit")],
+    ["Price", `${formatQuantity(job.price, "credit")}, billed to ${job.tenant}`],
   ];
   const createField = ([name, value]) =>
     createElement("div", {}, createElement("dt", {}, name), createElement("dd", {}, value));

@@ -7,9 +7,10 @@ import { createElement } from "./elements.js";
 import { loadDetails } from "./job_details.js";
 import { JobList } from "./job_list.js";
 import { renderJob, renderJobs, renderTimeline } from "./job_views.js";
+import { renderNodes } from "./node_view.js";
 import { patchChildren } from "./patch.js";
 import { Poller } from "./poller.js";
-import { renderBill, renderFaults, renderNodes } from "./views.js";
+import { listAffectedJobs, renderBill, renderFaults } from "./views.js";
 
 const JOB_INTERVAL_MS = 1000;
 const CLUSTER_INTERVAL_MS = 3000;
@@ -38,7 +39,7 @@ let canSeeHealth = true;
 let nodes = null;
 let tenants = [];
 let faultCount = 0;
-/** The outputs that each fault affects, as of `faultCount` faults. `faults` is null until they are found. */
+/** The jobs that each fault affects. `key` names the fault count and the tenants. `faults` is null until they are found. */
 let faultSearch = null;
 let page = null;
 let details = {};
@@ -60,7 +61,11 @@ function showNodes() {
 }
 
 function listFaultedJobs() {
-  return new Set(faultSearch?.faults?.flatMap((fault) => fault.affected_outputs.map(({ job }) => job)));
+  return new Set(faultSearch?.faults?.flatMap(listAffectedJobs));
+}
+
+function scrollToJob() {
+  getElement("job")?.closest("section").scrollIntoView();
 }
 
 function showJobs() {
@@ -71,7 +76,7 @@ function showJobs() {
   // The sections above the linked job move it until they have loaded.
   if (needsScroll && nodes && page && details.link) {
     needsScroll = false;
-    getElement("job").closest("section").scrollIntoView();
+    scrollToJob();
   }
 }
 
@@ -101,7 +106,9 @@ function showStaleness() {
 
 async function fetchHealthReports() {
   try {
-    return canSeeHealth ? await fetchJson("nodes") : null;
+    if (!canSeeHealth) return null;
+    const [reports, availability] = await Promise.all([fetchJson("nodes"), fetchJson("availability")]);
+    return { reports, availability };
   } catch (error) {
     if (error.status !== 403) throw error;
     canSeeHealth = false;
@@ -116,13 +123,27 @@ async function refreshNodes() {
   showNodes();
 }
 
-/** It reads the jobs' graphs, so it runs in the background, and again only after a new fault or an error. */
+/** Joins the jobs that the searches of several tenants found for each fault. */
+function mergeFaults(searches) {
+  const groups = Map.groupBy(searches.flat(), (fault) => fault.computation).values();
+  return [...groups].map((faults) => ({ ...faults[0], affected_jobs: faults.flatMap(listAffectedJobs) }));
+}
+
+/** It reads the jobs' graphs, so it runs in the background, and again only after a change or an error. */
 function searchFaultedJobs() {
-  if (faultSearch?.faultCount === faultCount) return;
-  const search = (faultSearch = { faultCount, faults: null });
-  fetchJson("faults", { limit: SEARCHED_JOB_COUNT }).then(
-    (faults) => (search.faults = faults),
-    () => (search.faultCount = null),
+  const shownTenants = [getElement("tenant")?.value, details.job?.tenant];
+  const visibleTenants = faultCount && tenants.length > 1 ? tenants.map(({ name }) => name) : [];
+  const names = ["", ...visibleTenants.filter((name) => shownTenants.includes(name))];
+  const key = JSON.stringify([faultCount, names]);
+  if (faultSearch?.key === key) return;
+  const search = (faultSearch = { key, faults: null });
+  Promise.all(names.map((tenant) => fetchJson("faults", { tenant, limit: SEARCHED_JOB_COUNT }))).then(
+    (searches) => {
+      search.faults = mergeFaults(searches);
+      if (faultCount) accountPoller.requestRefresh();
+      showJobs();
+    },
+    () => (search.key = null),
   );
 }
 
@@ -130,9 +151,9 @@ async function refreshFaultsAndBill() {
   // With `limit=0`, no job's graph is searched for affected outputs.
   const faults = await fetchJson("faults", { limit: 0 });
   faultCount = faults.length;
+  tenants = await fetchJson("tenants");
   searchFaultedJobs();
   showSection("faults", renderFaults(faultSearch.faults ?? faults, SEARCHED_JOB_COUNT));
-  tenants = await fetchJson("tenants");
   showSection("bill", renderBill(tenants, details.job));
   const createOption = (value, text) => createElement("option", { value, "data-key": value }, text);
   const options = tenants.map(({ name }) => createOption(name, name));
@@ -196,6 +217,7 @@ function startDashboard() {
     jobList.setFilter({ search: getElement("search").value.trim(), tenant: getElement("tenant").value });
   addListListener("search", "input", applyFilter);
   addListListener("tenant", "change", applyFilter);
+  getElement("tenant").addEventListener("change", searchFaultedJobs);
   addListListener("newer", "click", () => jobList.selectNewerPage());
   addListListener("older", "click", () => jobList.selectOlderPage());
   getElement("ref-name").addEventListener("input", () => accessPoller.requestRefresh());
@@ -207,8 +229,12 @@ function startDashboard() {
     details = { message: "Loading…" };
     showDetails();
     detailsPoller.requestRefresh();
-    getElement("job")?.scrollIntoView({ block: "nearest" });
+    // The page may be too short for this until the job has loaded.
+    needsScroll = true;
+    scrollToJob();
   });
+  // A link to the selected job changes no hash.
+  document.addEventListener("click", ({ target }) => target.closest("a")?.hash === location.hash && scrollToJob());
   document.addEventListener("visibilitychange", () =>
     [readinessPoller, ...Object.values(SECTION_POLLERS)].forEach((poller) => poller.requestRefresh()),
   );

@@ -11,7 +11,7 @@ const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; c
 const SCRIPT_TYPE: &str = "text/javascript; charset=utf-8";
 
 /// Each file's path, media type and contents.
-const FILES: [(&str, &str, &str); 13] = [
+const FILES: [(&str, &str, &str); 14] = [
     ("/", "text/html; charset=utf-8", include_str!("../dashboard/index.html")),
     ("/dashboard/style.css", "text/css; charset=utf-8", include_str!("../dashboard/style.css")),
     ("/dashboard/main.js", SCRIPT_TYPE, include_str!("../dashboard/main.js")),
@@ -23,6 +23,7 @@ const FILES: [(&str, &str, &str); 13] = [
     ("/dashboard/job_list.js", SCRIPT_TYPE, include_str!("../dashboard/job_list.js")),
     ("/dashboard/job_details.js", SCRIPT_TYPE, include_str!("../dashboard/job_details.js")),
     ("/dashboard/job_views.js", SCRIPT_TYPE, include_str!("../dashboard/job_views.js")),
+    ("/dashboard/node_view.js", SCRIPT_TYPE, include_str!("../dashboard/node_view.js")),
     ("/dashboard/views.js", SCRIPT_TYPE, include_str!("../dashboard/views.js")),
     ("/dashboard/elements.js", SCRIPT_TYPE, include_str!("../dashboard/elements.js")),
 ];

@@ -35,6 +35,7 @@ fn convert_report((node, report): (NodeIndex, HealthReport)) -> NodeHealth {
         busy_slot_count: report.busy_slot_count,
         runnable_step_count: report.runnable_step_count,
         durable_bytes: health.durable_bytes,
+        shard_count: health.shard_count,
         free_bytes: report.free_bytes,
         under_replicated_object_count: health.under_replicated_object_count,
         under_replicated_record_segment_count: health.under_replicated_record_segment_count,

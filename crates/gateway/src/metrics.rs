@@ -2,6 +2,7 @@
 
 use axum::extract::{MatchedPath, Request};
 use axum::http::StatusCode;
+use hashfold_model::Member;
 use hashfold_node::Node;
 use prometheus_client::encoding::{EncodeLabelSet, text};
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
@@ -85,7 +86,10 @@ fn register_control_metrics(registry: &mut Registry, node: &Node) {
     let (control, local_index) = (node.control(), node.transport().get_local_index());
     let (status, view) = (control.get_status(), control.subscribe_view().borrow().clone());
     let members = view.members();
-    let up_count = members.iter().filter(|member| member.is_up).count();
+    // Without a majority nobody is marked down, so the node knows only that it runs itself.
+    let is_up =
+        |member: &&Member| if status.is_ready { member.is_up } else { member.index == local_index };
+    let up_count = members.iter().filter(is_up).count();
     let suspect_count = members.iter().filter(|member| member.is_suspect).count();
     let slow_count = control.get_slow_nodes().0.len();
     let fault_count = control.subscribe_faults().borrow().entries().len();
@@ -100,7 +104,7 @@ fn register_control_metrics(registry: &mut Registry, node: &Node) {
             ("control_commit_index", "The last committed log entry", status.commit_index),
             ("control_applied_index", "The last applied log entry", status.applied_index),
             ("cluster_nodes", "The cluster's members", members.len() as u64),
-            ("cluster_nodes_up", "Members that are not marked down", up_count as u64),
+            ("cluster_nodes_up", "Members that are known to be up", up_count as u64),
             ("cluster_nodes_suspect", "Members that contradicted two others", suspect_count as u64),
             ("cluster_nodes_slow", "Members that are much slower than others", slow_count as u64),
             ("cluster_determinism_faults", "Faulted steps", fault_count as u64),
@@ -203,6 +207,11 @@ fn register_storage_metrics(registry: &mut Registry, node: &Node) {
                 report.count_pending_repairs(),
             ),
             ("missing_objects", "Objects without a reachable copy", health.missing_object_count),
+            (
+                "cluster_unreachable_segments",
+                "Ring segments whose holders are all down",
+                report.unreachable_segment_count,
+            ),
             (
                 "cluster_lost_segments",
                 "Ring segments that lost all holders",

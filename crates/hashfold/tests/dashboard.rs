@@ -118,12 +118,13 @@ fn a_thousand_nodes_make_a_small_page_and_markup_stays_text() {
     let result = browser.run_script(
         r#"
         const views = await import(`${location.origin}/dashboard/views.js`);
+        const { renderNodes } = await import(`${location.origin}/dashboard/node_view.js`);
         const markup = "<img src=x>";
         const members = Array.from({length: 1000}, (_, index) =>
             ({index, endpoint: markup, role: "voter", is_up: index !== 777, slot_count: 2}));
         const faults = Array(1000).fill({computation: markup, evidence: [{node: 1, outcome: "exit status 9"}]});
         const main = document.body;
-        main.replaceChildren(...views.renderNodes({members, leader: 0}, null), ...views.renderFaults(faults));
+        main.replaceChildren(...renderNodes({members, leader: 0}, null), ...views.renderFaults(faults));
         return {
             element_count: main.querySelectorAll("*").length,
             image_count: document.images.length,
@@ -502,4 +503,82 @@ fn a_later_fault_names_its_job_and_marks_it_in_the_list() {
     ));
     browser.wait_for_text("#faults a", job);
     browser.wait_for_text("#jobs .bad", "succeeded, determinism fault");
+}
+
+#[test]
+#[ignore = "needs chromedriver"]
+fn unreachable_and_then_lost_data_is_reported_until_its_nodes_return() {
+    let (cluster, browser) = (Cluster::start(7), Browser::start());
+    (0..200).for_each(|index| {
+        cluster.workspace.write_file(&format!("files/{index}"), index.to_string())
+    });
+    cluster.expect_success(&["put", "files"]);
+    open_dashboard(&browser, &cluster, 0);
+    cluster.kill_nodes(&[4, 5, 6]);
+    // One of the 35 sets of three holders is down.
+    let alert = browser.wait_for_text("#nodes .alert", "Data is unreachable: about ");
+    let percent: f64 = alert.split([' ', '%']).nth(4).unwrap().parse().unwrap();
+    assert!((1.0..6.0).contains(&percent), "{alert}");
+    assert!(!browser.wait_for_text("#nodes", "Down: 4, 5, 6.").contains("no under-replication"));
+    cluster.start_node(4, &[]);
+    browser.wait_for_condition("!document.querySelector('.alert')");
+
+    cluster.restart();
+    cluster.expect_success(&["cluster", "ok-to-stop", "--wait", "300"]);
+    cluster.kill_nodes(&[4, 5, 6]);
+    (4..7).for_each(|index| cluster.wipe_node(index));
+    cluster.restart();
+    browser.wait_for_text("#nodes", "7 of 7 nodes are up");
+    assert!(!browser.wait_for_text("#nodes", "Data is lost").contains("no under-replication"));
+}
+
+#[test]
+#[ignore = "needs chromedriver"]
+fn every_down_node_comes_first_with_its_rack() {
+    let (cluster, browser) = (Cluster::start(1), Browser::start());
+    browser.open_page(&cluster.get_node(0).endpoint);
+    let result = browser.run_script(
+        r#"
+        const { renderNodes } = await import(`${location.origin}/dashboard/node_view.js`);
+        const members = Array.from({length: 100}, (_, index) =>
+            ({index, endpoint: "", role: "voter", is_up: index < 70, failure_domain: `rack-${index % 4}`}));
+        const reports = members.slice(0, 70).map(({index}) =>
+            ({node: index, is_ready: true, missing_object_count: 1, shard_count: 1}));
+        const availability = {unavailable_replica_share: 0, lost_replica_share: 0, unavailable_stripe_share: 0.25};
+        document.body.replaceChildren(...renderNodes({members, leader: 0}, {reports, availability}));
+        const rows = [...document.querySelectorAll("tbody tr")].map(row => row.textContent);
+        return {rows: rows.slice(0, 30), text: document.body.textContent};
+        "#,
+    );
+    let expected_rows = (70..100).map(|index| format!("{index}downrack-{}", index % 4));
+    assert_eq!(result["rows"], json!(Vec::from_iter(expected_rows)));
+    for text in ["94, 98 in rack-2; 71, ", "25% of the striped blobs", "at least 14 objects"] {
+        assert!(get_text(&result, "text").contains(text), "{result}");
+    }
+}
+
+#[test]
+#[ignore = "needs chromedriver"]
+fn a_clicked_share_is_visible_and_billed_to_its_owner() {
+    let (cluster, browser) = (Cluster::start(1), Browser::start());
+    let [owner, recipient] = ["owner", "regulator"].map(|name| cluster.create_token(name, "admin"));
+    GraphText::new().add_step("step", "echo 1", &[]).write_file(&cluster.workspace, "graph.jsonl");
+    let status = cluster.run_with_token(&owner, &["run", "graph.jsonl"]).get_last_record();
+    let job = get_text(&status, "job");
+    cluster.run_with_token(&owner, &["share", job, "--with", "regulator"]).expect_status(0);
+    for _ in 0..15 {
+        cluster.run_with_token(&recipient, &["run", "graph.jsonl"]).expect_status(0);
+    }
+    browser.open_page(&cluster.get_node(0).endpoint);
+    browser.sign_in(&recipient);
+    browser.wait_for_text("#shares", job);
+    // The second click changes no hash.
+    for _ in 0..2 {
+        browser.run_script("scrollTo(0, document.body.scrollHeight)");
+        browser.click_element("#shares a");
+        browser.wait_for_text("#job", "billed to owner");
+        browser.wait_until_visible("#job dl");
+    }
+    let bill = browser.wait_for_text("#bill", "Its owner, owner, pays");
+    assert!(!bill.contains("Paid executions"), "{bill}");
 }

@@ -6,7 +6,7 @@ mod common;
 
 use common::browser::Browser;
 use common::graph::GraphText;
-use common::{Cluster, get_text};
+use common::{Cluster, get_text, send_request};
 
 #[test]
 fn a_fault_is_permanent_reported_with_status_3_and_private_to_its_tenant() {
@@ -95,4 +95,38 @@ fn injected_corruption_is_a_determinism_fault() {
         browser.wait_for_text("#job", &format!("“{name}” has a determinism fault"));
     }
     browser.wait_for_text("#job", "executions disagreed");
+}
+
+#[test]
+#[ignore = "needs chromedriver"]
+fn the_operator_sees_which_jobs_of_another_tenant_a_fault_affects_but_not_their_outputs() {
+    let variables = [("HASHFOLD_FAULT", "corrupt-output=1"), ("HASHFOLD_CHECK_RATE", "0")];
+    let cluster = Cluster::start_with(3, &[], &variables);
+    let [token, other_token] = ["alpha", "beta"].map(|name| cluster.create_token(name, "admin"));
+    let mut graph = GraphText::new();
+    graph.add_step("private", "generate 1000000 1", &[]).write_file(&cluster.workspace, "graph");
+    let output = cluster.run_with_token(&token, &["run", "graph"]).expect_status(0);
+    let record = output.find_record("private");
+    cluster.run_with_token(&token, &["verify", get_text(&record, "computation")]).expect_status(3);
+
+    let (endpoint, operator) = (cluster.get_node(0).endpoint, cluster.get_client_options().token);
+    // The operator knows the job by another ID than its tenant does.
+    let jobs = send_request(&endpoint, Some(&operator), "GET /v1/jobs?tenant=alpha", b"");
+    let status = jobs.parse_json()[0].take();
+    let list_faults =
+        |token| send_request(&endpoint, Some(token), "GET /v1/faults?tenant=alpha", b"");
+    list_faults(&other_token).expect_status(404);
+    let faults = list_faults(&operator).expect_status(200).parse_json();
+    assert_eq!(faults[0]["affected_jobs"][0], status["job"]);
+    assert!(!faults.to_string().contains("private"), "{faults}");
+
+    let browser = Browser::start();
+    browser.open_page(&endpoint);
+    browser.sign_in(&operator);
+    browser.wait_for_text("#tenant", "alpha");
+    browser.click_element("#tenant [value=alpha]");
+    browser.wait_for_text("#jobs .bad", "succeeded, determinism fault");
+    browser.wait_for_text("#faults a", get_text(&status, "job"));
+    browser.run_script("document.querySelector('#faults').scrollIntoView()");
+    browser.wait_until_visible("#faults a");
 }

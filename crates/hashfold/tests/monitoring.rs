@@ -50,7 +50,7 @@ fn metrics_count_work_and_outlast_the_majority() {
     });
 
     let other_token = cluster.create_token("alpha", "admin");
-    for route in ["GET /metrics", "GET /v1/nodes"] {
+    for route in ["GET /metrics", "GET /v1/nodes", "GET /v1/availability"] {
         send_request(&cluster.get_node(0).endpoint, Some(&other_token), route, b"")
             .expect_status(403);
     }
@@ -108,4 +108,19 @@ fn the_status_and_the_trace_account_for_the_same_slot_time() {
     assert_eq!(list_events("steps").next_back().unwrap()["args"]["finished"], 12);
     assert!(list_events("thread_name").count() >= 2);
     cluster.run_command(&["trace", &"0".repeat(32)]).expect_invalid_input(&["not found"]);
+}
+
+#[test]
+fn a_node_without_a_majority_does_not_report_all_nodes_as_up() {
+    let cluster = Cluster::start(3);
+    let (endpoint, token) = (cluster.get_node(0).endpoint, cluster.get_client_options().token);
+    let wait_for_up_count = |count: u32| {
+        common::wait_until(&format!("{count} nodes to count as up"), || {
+            let response = send_request(&endpoint, Some(&token), "GET /metrics", b"");
+            String::from_utf8_lossy(&response.body).contains(&format!("cluster_nodes_up {count}\n"))
+        })
+    };
+    wait_for_up_count(3);
+    cluster.kill_nodes(&[1, 2]);
+    wait_for_up_count(1);
 }

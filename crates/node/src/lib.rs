@@ -31,7 +31,7 @@ pub use component::Component;
 pub use hashfold_replication::{count_object_records, remove_stop_check_marker};
 pub use hashfold_scheduler::PlacementPolicy;
 pub use jobs::{Jobs, StepScope, extract_ancestry};
-pub use maintenance::{HealthReport, HealthSurvey, Maintenance};
+pub use maintenance::{HealthReport, HealthSurvey, Maintenance, UnavailableShares};
 pub use options::{NodeOptions, WallClock};
 pub use processor::{CpuTimes, Processor, SimulatedProcessor, ThreadClock};
 pub use retention::{DeletionStatus, RefUpdate, Retention, Uploader};

@@ -236,6 +236,10 @@ pub struct FaultRecord {
     pub engines: Vec<String>,
     /// The tenant's outputs that are the step or depend on it.
     pub affected_outputs: Vec<AffectedOutput>,
+    /// Replaces `affected_outputs` if the operator asks for another tenant, whose outputs are private.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<String>)]
+    pub affected_jobs: Vec<JobId>,
     /// The jobs whose graphs are released or unreachable, so that some of their outputs may be missing above.
     pub unsearched_job_count: u64,
 }

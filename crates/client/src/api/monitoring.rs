@@ -75,6 +75,7 @@ pub struct NodeHealth {
     pub busy_slot_count: u32,
     pub runnable_step_count: u64,
     pub durable_bytes: u64,
+    pub shard_count: u64,
     pub free_bytes: Option<u64>,
     /// Each holder of an object counts it.
     pub under_replicated_object_count: u64,
@@ -85,4 +86,16 @@ pub struct NodeHealth {
     pub lost_segment_count: u64,
     /// Since the node started.
     pub corrupt_copy_count: u64,
+}
+
+/// The shares of the stored data that cannot be read, from 0 to 1. They are estimated from the
+/// members' states, so they follow a failure as soon as its nodes are marked down.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Availability {
+    /// Of the replicated objects and of the records: every holder is down or has lost its disk.
+    pub unavailable_replica_share: f64,
+    /// The part of that whose holders have all lost their disks, until the loss is acknowledged.
+    pub lost_replica_share: f64,
+    /// Of the striped blobs, if there are any: too few shards are left to decode them.
+    pub unavailable_stripe_share: f64,
 }

@@ -1,17 +1,19 @@
 //! The report of determinism faults.
 
-use super::job_list::PageParameters;
+use super::job_list::select_tenant;
 use crate::Gateway;
 use crate::authentication::Caller;
 use crate::error::Result;
 use crate::extract::Query;
 use axum::{Json, extract::State};
 use futures::{StreamExt, stream};
-use hashfold_client::api::{AffectedOutput, EvidenceRecord, FaultRecord};
+use hashfold_client::api::{AffectedOutput, EvidenceRecord, FaultRecord, JobQuery};
 use hashfold_control::Fault;
 use hashfold_model::{Graph, Hash, JobId, Map, Outcome, Set};
 use hashfold_node::Answer;
+use serde::Deserialize;
 use std::sync::Arc;
+use utoipa::IntoParams;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 const PAGE_JOB_COUNT: usize = 1000;
@@ -20,6 +22,18 @@ const CONCURRENT_JOB_COUNT: usize = 4;
 
 pub fn create_routes() -> OpenApiRouter<Gateway> {
     OpenApiRouter::new().routes(routes!(list_faults))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+struct FaultParameters {
+    /// The number of newer jobs to omit.
+    skip: Option<u64>,
+    /// The number of jobs to search. With `skip`, the default is 100. The maximum is 10000.
+    limit: Option<usize>,
+    /// The tenant whose jobs are searched. Only the operator may name another than its own.
+    tenant: Option<String>,
 }
 
 /// For each faulted key, the indexes of the faults that list it.
@@ -73,23 +87,27 @@ fn convert_fault(fault: &Fault) -> FaultRecord {
         evidence: evidence.collect(),
         engines: fault.engines.clone(),
         affected_outputs: Vec::new(),
+        affected_jobs: Vec::new(),
         unsearched_job_count: 0,
     }
 }
 
 /// List the tenant's determinism faults, with the affected outputs of all its jobs, or of one page
 #[utoipa::path(
-    get, path = "/v1/faults", params(PageParameters),
+    get, path = "/v1/faults", params(FaultParameters),
     responses((status = 200, body = Vec<FaultRecord>))
 )]
 async fn list_faults(
     State(gateway): State<Gateway>,
     caller: Caller,
-    Query(page): Query<PageParameters>,
+    Query(FaultParameters { skip, limit, tenant: name }): Query<FaultParameters>,
 ) -> Result<Json<Vec<FaultRecord>>> {
     let control = gateway.node.control();
-    let is_paged = page.skip.is_some() || page.limit.is_some();
-    let mut entries = gateway.list_entries(caller, page).await?;
+    let is_paged = skip.is_some() || limit.is_some();
+    let query = JobQuery { skip, limit, tenant: name.clone(), ..JobQuery::default() };
+    let matches = gateway.find_jobs(caller, query).await?;
+    let mut entries = Vec::from_iter(matches.into_iter().map(|(_, entry)| entry));
+    let tenant = select_tenant(control, caller, name.as_deref())?;
     let faults = control.subscribe_faults().borrow().clone();
     let mut records: Vec<_> = faults.entries().iter().map(convert_fault).collect();
     if records.is_empty() {
@@ -100,13 +118,12 @@ async fn list_faults(
         let (gateway, indexes) = (&gateway, indexes.clone());
         async move {
             let jobs = &gateway.node.jobs;
-            if let Ok(graph) = jobs.load_description(caller.tenant, stored_id).await {
+            if let Ok(graph) = jobs.load_description(tenant, stored_id).await {
                 let search = move || find_affected_outputs(job, &graph, &indexes);
                 return (gateway.run_blocking(search).await, true);
             }
             // The graph is released or lost. The report still names the outputs that are faulted.
-            let answers =
-                jobs.list_reported_outputs(caller.tenant, stored_id).await.unwrap_or_default();
+            let answers = jobs.list_reported_outputs(tenant, stored_id).await.unwrap_or_default();
             let outputs = answers.into_iter().flat_map(|Answer { name, computation, .. }| {
                 let output = AffectedOutput { job, name: name.unwrap_or_default(), computation };
                 indexes.get(&computation).into_iter().flatten().map(move |i| (*i, output.clone()))
@@ -124,12 +141,17 @@ async fn list_faults(
         while let Some((outputs, is_complete)) = searches.next().await {
             unsearched_job_count += u64::from(!is_complete);
             for (index, output) in outputs {
-                records[index].affected_outputs.push(output);
+                let FaultRecord { affected_outputs, affected_jobs, .. } = &mut records[index];
+                if tenant == caller.tenant {
+                    affected_outputs.push(output);
+                } else if affected_jobs.last() != Some(&output.job) {
+                    affected_jobs.push(output.job);
+                }
             }
         }
         entries = match is_paged {
             true => Vec::new(),
-            false => control.list_jobs(caller.tenant, skip_count, PAGE_JOB_COUNT)?,
+            false => control.list_jobs(tenant, skip_count, PAGE_JOB_COUNT)?,
         };
     }
     records.iter_mut().for_each(|record| record.unsearched_job_count = unsearched_job_count);

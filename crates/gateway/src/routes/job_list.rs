@@ -111,6 +111,18 @@ fn scan_visible_tenants(
     Ok(matches.into_iter().skip(skip_count).collect())
 }
 
+/// The tenant `name` if `caller` can see it, or by default the caller's.
+pub(super) fn select_tenant(
+    control: &Control,
+    caller: Caller,
+    name: Option<&str>,
+) -> Result<TenantId> {
+    let Some(name) = name else { return Ok(caller.tenant) };
+    let tenant = control.find_tenant(name).filter(|tenant| caller.can_see_tenant(tenant.id));
+    let message = || format!("tenant {name:.300?} was not found");
+    Ok(tenant.ok_or_else(|| ApiError::new(ErrorCode::NotFound, message()))?.id)
+}
+
 impl GatewayState {
     /// The tenant's jobs, newest first, including every job that any node has acknowledged.
     pub(super) async fn list_entries(
@@ -138,15 +150,7 @@ impl GatewayState {
         }
         let control = self.node.control().clone();
         control.wait_for_read_barrier().await?;
-        let tenant = match &query.tenant {
-            None => caller.tenant,
-            Some(name) => {
-                let tenant =
-                    control.find_tenant(name).filter(|tenant| caller.can_see_tenant(tenant.id));
-                let message = || format!("tenant {name:.300?} was not found");
-                tenant.ok_or_else(|| ApiError::new(ErrorCode::NotFound, message()))?.id
-            }
-        };
+        let tenant = select_tenant(&control, caller, query.tenant.as_deref())?;
         let covers_all_tenants = query.all_tenants == Some(true);
         if !covers_all_tenants && !query.state.is_some_and(StateFilter::is_unfinished) {
             return Ok(self

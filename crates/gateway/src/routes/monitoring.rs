@@ -8,13 +8,19 @@ use crate::extract::Path;
 use axum::http::{HeaderMap, header::CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use axum::{Json, extract::State};
-use hashfold_client::api::{NodeHealth, NodeTotals, SlotTime, Timeline, TimelineInterval};
+use hashfold_client::api::{
+    Availability, NodeHealth, NodeTotals, SlotTime, Timeline, TimelineInterval,
+};
+use hashfold_control::ControlError;
 use hashfold_model::JobId;
 use hashfold_node::{self as node, TimelineSample};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 pub fn create_routes() -> OpenApiRouter<Gateway> {
-    OpenApiRouter::new().routes(routes!(get_job_timeline)).routes(routes!(list_node_health))
+    OpenApiRouter::new()
+        .routes(routes!(get_job_timeline))
+        .routes(routes!(list_node_health))
+        .routes(routes!(get_availability))
 }
 
 /// These check the token themselves, and answer while the node is not ready.
@@ -118,6 +124,22 @@ async fn list_node_health(
 ) -> Result<Json<Vec<NodeHealth>>> {
     caller.require_monitor()?;
     Ok(Json(gateway.health_survey.list_health(&gateway.node).await))
+}
+
+/// Estimate how much of the stored data cannot be read
+#[utoipa::path(get, path = "/v1/availability", responses((status = 200, body = Availability)))]
+async fn get_availability(
+    State(gateway): State<Gateway>,
+    caller: Caller,
+) -> Result<Json<Availability>> {
+    caller.require_monitor()?;
+    let shares = gateway.node.maintenance.estimate_unavailable_shares();
+    let shares = shares.ok_or(ControlError::Unavailable)?;
+    Ok(Json(Availability {
+        unavailable_replica_share: shares.replicas,
+        lost_replica_share: shares.lost_replicas,
+        unavailable_stripe_share: shares.stripes,
+    }))
 }
 
 /// Get this node's metrics, also while it is not ready

@@ -36,6 +36,7 @@ impl Browser {
             // Chromium's sandbox does not start as root, which CI is.
             "--no-sandbox",
             "--disable-dev-shm-usage",
+            "--window-size=1280,800",
             "--no-proxy-server",
             // The browser reaches nothing but the test's nodes.
             "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
@@ -102,6 +103,14 @@ impl Browser {
     }
 
     /// Presses the mouse button on the element's center. `release_mouse` completes the click.
+    /// Waits until the first element that `selector` matches lies wholly within the window.
+    pub fn wait_until_visible(&self, selector: &str) {
+        self.wait_for_condition(&format!(
+            "[document.querySelector({selector:?})?.getBoundingClientRect()].every(box =>
+                box && box.top >= 0 && box.left >= 0 && box.bottom <= innerHeight && box.right <= innerWidth)"
+        ));
+    }
+
     pub fn press_mouse(&self, selector: &str) {
         let origin =
             self.send_command("/element", json!({"using": "css selector", "value": selector}));

@@ -123,6 +123,14 @@ impl Losses {
         self.unacknowledged_count
     }
 
+    pub(super) fn get_unacknowledged_ranges(&self) -> &HashRangeSet {
+        &self.unacknowledged_ranges
+    }
+
+    pub(super) fn list_unreachable_segments(&self) -> &[HashRange] {
+        &self.unreachable_segments
+    }
+
     pub fn count_unreachable_segments(&self) -> u64 {
         self.unreachable_segments.len().saturating_sub(self.new_lost_segments.len()) as u64
     }

@@ -1,5 +1,6 @@
 //! What an operator must know before stopping a node: the health of all nodes, and what is lost.
 
+mod availability;
 mod bypassed_holders;
 mod confirmation;
 mod drains;
@@ -7,6 +8,7 @@ mod health;
 mod losses;
 mod stopping;
 
+pub use availability::UnavailableShares;
 pub(crate) use health::GetHealth;
 pub use health::{HealthReport, HealthSurvey};
 pub(crate) use losses::Losses;
