@@ -56,6 +56,7 @@ impl Objects {
             self.trees.retain(|hash, _| self.objects.contains_key(hash));
             self.bytes_since_eviction = 0;
         }
+        let object = object.into_contiguous();
         self.bytes_since_eviction += size_of::<Object>() + object.bytes().len();
         self.objects.entry(object.handle().hash).or_insert(object).handle()
     }

@@ -1,7 +1,7 @@
 //! The global allocator: mimalloc, and the system's for huge blocks.
 //!
-//! mimalloc copies a block that grows and keeps the old one for a while, so a step's file would take
-//! up to three times the memory that it has reserved. The system remaps such a block instead.
+//! mimalloc copies a block that grows and keeps the old one for a while, so a growing buffer would take
+//! up to three times its size. The system remaps such a block instead.
 
 use hashfold_sandbox::HUGE_BUFFER_BYTES;
 use mimalloc::MiMalloc;

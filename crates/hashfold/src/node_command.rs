@@ -41,7 +41,7 @@ use tracing_subscriber::{filter::Targets, layer::SubscriberExt, util::Subscriber
 
 pub const DEVELOPMENT_NOTICE: &str = "a cluster of fewer than 5 nodes is for development: \
     it does not stay available and durable through two failures";
-const MIN_SPILLED_RESULT_BYTES: u64 = 64 << 20;
+const MIN_SPILL_THRESHOLD_BYTES: u64 = 16 << 20;
 const FIRST_TENANT_NAME: &str = "default";
 /// How long requests in progress may continue after a signal. Clients retry the rest elsewhere.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
@@ -179,9 +179,11 @@ fn create_engine(configuration: &Configuration, instance_count: u32) -> Result<A
         disk_reserve_bytes: reserve_bytes,
         module_cache_bytes: configuration.memory.code_cache_bytes,
         spill: (!is_in_memory(&configuration.data_directory)).then(|| SpillOptions {
-            directory: configuration.data_directory.clone(),
-            threshold_bytes: configuration.memory.cache_bytes.max(MIN_SPILLED_RESULT_BYTES),
-            reserve_bytes,
+            // The store would write a larger result to the disk at once anyway.
+            threshold_bytes: (configuration.memory.cache_bytes / 2)
+                .min(configuration.memory.step_bytes / 4)
+                .max(MIN_SPILL_THRESHOLD_BYTES),
+            max_threshold_bytes: configuration.memory.step_bytes / 2,
         }),
         ..defaults
     })?;

@@ -3,7 +3,7 @@
 use crate::{Application, CodeOrigin, Handle, Hash, NodeIndex, Object, Outcome, Tree, Usage};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use std::{fmt, sync::Arc};
+use std::{fmt, io, sync::Arc};
 
 /// The first bytes of every core WebAssembly module: the magic number and the version.
 pub const MODULE_HEADER: &[u8; 8] = b"\0asm\x01\0\0\0";
@@ -137,6 +137,23 @@ impl Value {
 /// An execution uses this much memory without [`Host::reserve_memory`].
 pub const UNRESERVED_MEMORY_BYTES: u64 = 8 << 20;
 
+/// A temporary file for what an execution writes beyond its memory. Dropping it deletes it.
+///
+/// A full disk is [`io::ErrorKind::StorageFull`].
+pub trait SpillFile {
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+
+    /// The caller must verify the bytes (I9).
+    fn read_at(&self, offset: u64, length: usize) -> io::Result<Vec<u8>>;
+
+    /// Frees the bytes beyond `length`, if there are any.
+    fn truncate(&self, length: u64) -> io::Result<()>;
+
+    /// Stores the file's bytes as `blob`, which has several chunks with the concatenated
+    /// `chunk_hashes`. It follows [`Host::retain_spilled_blob`].
+    fn store_blob(self: Box<Self>, blob: Handle, chunk_hashes: Bytes) -> io::Result<()>;
+}
+
 /// The source of everything that an execution reads. All bytes that it returns are verified.
 ///
 /// A method may block the calling thread.
@@ -149,6 +166,14 @@ pub trait Host {
 
     /// Takes an object that the execution built. Entries and arguments precede their parents.
     fn store_object(&mut self, object: Object) -> Result<(), Abort>;
+
+    /// Only an engine that is configured to spill calls it.
+    fn create_spill_file(&mut self) -> io::Result<Box<dyn SpillFile>> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    /// Keeps `blob`, which a spill file is about to store, like an object of [`Self::store_object`].
+    fn retain_spilled_blob(&mut self, _blob: &Handle) {}
 
     /// Precedes the growth of the execution's memory to `size_bytes` in all, and returns the size up
     /// to which it need not be called again.

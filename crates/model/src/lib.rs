@@ -45,7 +45,7 @@ pub use diagnostic::{
 };
 pub use execution::{
     Abort, CodeCache, CodeVariant, CompilationPriority, Completion, Engine, Execution, Host, Limit,
-    Limits, MODULE_HEADER, Request, UNRESERVED_MEMORY_BYTES, Value,
+    Limits, MODULE_HEADER, Request, SpillFile, UNRESERVED_MEMORY_BYTES, Value,
 };
 pub use graph::{
     Edge, Graph, GraphError, GraphSize, GraphTables, Label, Labels, Step, StepIndex,

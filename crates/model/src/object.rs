@@ -4,7 +4,7 @@ use crate::chunks::{combine_hashes, hash_subtree};
 use crate::{EncodingError, Hash, NodeList, Thunk, Tree};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 /// A blob larger than this has its own file, and is verified and transferred by chunk.
 pub const CHUNK_BYTES: u64 = 1 << 20;
@@ -52,14 +52,34 @@ pub struct Location {
 /// Bytes with their handle. The constructors hash the bytes, so the two always match.
 ///
 /// There is deliberately no `Deserialize`: bytes from a peer pass through [`Object::new`].
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug)]
 pub struct Object {
     handle: Handle,
-    bytes: Bytes,
+    body: Body,
     /// Of a blob of several chunks, so that sending or writing it does not hash it again.
     chunk_hashes: Option<Arc<[u8]>>,
-    is_mapped: bool,
 }
+
+#[derive(Clone, Debug)]
+enum Body {
+    Contiguous(Bytes),
+    Chunked(Box<ChunkedBody>),
+}
+
+#[derive(Clone, Debug)]
+struct ChunkedBody {
+    chunks: Arc<[Bytes]>,
+    /// Clones do not share it, so a reader never doubles the memory of a cache's copy.
+    concatenation: OnceLock<Bytes>,
+}
+
+impl PartialEq for Object {
+    fn eq(&self, other: &Self) -> bool {
+        self.handle == other.handle
+    }
+}
+
+impl Eq for Object {}
 
 impl Object {
     /// Hashes `bytes`, and checks the encoding of a tree or thunk.
@@ -77,13 +97,16 @@ impl Object {
         Self::from_valid_bytes(Kind::Blob, bytes.len() as u64, bytes)
     }
 
-    /// A blob whose `bytes` are a mapping of a file. Any access may read the disk again, so a reader
-    /// must verify a copy of what it uses (I9).
-    pub fn from_mapped_blob(bytes: Bytes) -> Self {
-        match bytes.len() as u64 {
-            ..=CHUNK_BYTES => Self::from_blob(bytes.to_vec()),
-            _ => Self { is_mapped: true, ..Self::from_blob(bytes) },
-        }
+    /// A blob of several `chunks` in separate allocations. Each but the last has [`CHUNK_BYTES`].
+    pub fn from_chunks(chunks: Arc<[Bytes]>) -> Self {
+        let size: u64 = chunks.iter().map(|chunk| chunk.len() as u64).sum();
+        assert!(size > CHUNK_BYTES && chunks.len() as u64 == size.div_ceil(CHUNK_BYTES));
+        assert!(chunks[..chunks.len() - 1].iter().all(|chunk| chunk.len() as u64 == CHUNK_BYTES));
+        let hashes: Arc<[u8]> =
+            (0..).zip(&*chunks).flat_map(|(index, chunk)| hash_subtree(index, chunk).0).collect();
+        let handle = Handle { kind: Kind::Blob, size, hash: combine_hashes(&hashes) };
+        let body = Body::Chunked(Box::new(ChunkedBody { chunks, concatenation: OnceLock::new() }));
+        Self { handle, body, chunk_hashes: Some(hashes) }
     }
 
     pub fn from_tree(tree: &Tree) -> Self {
@@ -100,7 +123,7 @@ impl Object {
         let size = bytes.len() as u64;
         assert!(size > CHUNK_BYTES && chunk_hashes.len() as u64 == 32 * size.div_ceil(CHUNK_BYTES));
         let handle = Handle { kind: Kind::Blob, size, hash: combine_hashes(&chunk_hashes) };
-        Self { handle, bytes, chunk_hashes: Some(chunk_hashes), is_mapped: false }
+        Self { handle, body: Body::Contiguous(bytes), chunk_hashes: Some(chunk_hashes) }
     }
 
     fn from_valid_bytes(kind: Kind, size: u64, bytes: Bytes) -> Self {
@@ -110,22 +133,49 @@ impl Object {
             return Self::from_verified_chunks(bytes, hashes);
         }
         let handle = Handle { kind, size, hash: kind.hash_bytes(&bytes) };
-        Self { handle, bytes, chunk_hashes: None, is_mapped: false }
+        Self { handle, body: Body::Contiguous(bytes), chunk_hashes: None }
     }
 
     pub fn chunk_hashes(&self) -> Option<&Arc<[u8]>> {
         self.chunk_hashes.as_ref()
     }
 
-    pub fn is_mapped(&self) -> bool {
-        self.is_mapped
-    }
-
     pub fn handle(&self) -> Handle {
         self.handle
     }
 
+    /// The first call on an object from [`Self::from_chunks`] copies all of it.
     pub fn bytes(&self) -> &Bytes {
-        &self.bytes
+        match &self.body {
+            Body::Contiguous(bytes) => bytes,
+            Body::Chunked(body) => body.concatenation.get_or_init(|| body.chunks.concat().into()),
+        }
+    }
+
+    /// For a holder that calls [`Self::bytes`] on many clones.
+    pub fn into_contiguous(self) -> Self {
+        match self.body {
+            Body::Contiguous(_) => self,
+            Body::Chunked(_) => Self { body: Body::Contiguous(self.bytes().clone()), ..self },
+        }
+    }
+
+    /// The length of [`Self::bytes`].
+    pub fn get_length(&self) -> u64 {
+        match &self.body {
+            Body::Contiguous(bytes) => bytes.len() as u64,
+            Body::Chunked(_) => self.handle.size,
+        }
+    }
+
+    /// Copies nothing. The bytes are empty beyond the last chunk.
+    pub fn get_chunk(&self, index: u64) -> Bytes {
+        match &self.body {
+            Body::Contiguous(bytes) => {
+                let start = index.saturating_mul(CHUNK_BYTES).min(bytes.len() as u64) as usize;
+                bytes.slice(start..bytes.len().min(start + CHUNK_BYTES as usize))
+            }
+            Body::Chunked(body) => body.chunks.get(index as usize).cloned().unwrap_or_default(),
+        }
     }
 }

@@ -1,6 +1,7 @@
 //! Runs one compiled command in a fresh instance, and classifies how it ended.
 
 use crate::compiler::ENTRY_POINT;
+use crate::file_system::SpillOptions;
 use crate::float_mode::{FloatModeGuard, is_default_float_mode};
 use crate::guest_memory::GuestMemory;
 use crate::limiter::Limiter;
@@ -9,7 +10,6 @@ use crate::process::{Process, Termination};
 use crate::reuse::{InstanceCache, Snapshot};
 use crate::runtime::{Runtime, RuntimeKind};
 use crate::slots::SlotGuard;
-use crate::standard_output::SpillOptions;
 use hashfold_instrument::{
     CONTROL_MEMORY, CONTROL_MODULE, ControlMemory, FUEL_EXPORT, START_EXPORT,
 };
@@ -117,7 +117,7 @@ impl Command {
         &self,
         runtime: &Runtime,
         slot: &SlotGuard<'_>,
-        spill_options: Option<&SpillOptions>,
+        spill_options: Option<SpillOptions>,
         request: &Request<'_>,
         host: &mut dyn Host,
     ) -> Execution {

@@ -12,7 +12,6 @@ mod artifact_cache;
 mod compiler;
 mod compiler_process;
 mod execution;
-mod file_mapping;
 mod file_system;
 mod float_mode;
 mod free_space;
@@ -30,14 +29,13 @@ mod reuse;
 mod runtime;
 mod sandbox;
 mod slots;
-mod standard_output;
 mod wasi;
 
 pub use compiler_process::{CompilationLimits, CompilerProcess, serve_compilation};
+pub use file_system::SpillOptions;
 pub use golden::{SelfTestError, run_self_test};
 pub use options::{Backend, MemoryAllocator, NanCanonicalization, SandboxOptions};
 pub use sandbox::{Sandbox, SandboxError};
-pub use standard_output::SpillOptions;
 
 /// Memory reservations assume that the global allocator copies no larger buffer when it grows.
 pub const HUGE_BUFFER_BYTES: u64 = 128 << 20;

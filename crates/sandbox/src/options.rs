@@ -64,7 +64,7 @@ pub struct SandboxOptions {
     pub memory_allocator: MemoryAllocator,
     /// Gives every execution the larger stack and the second back end that an unbounded one gets.
     pub always_uses_fallback: bool,
-    /// Without it, every result is in memory.
+    /// Without it, every written file is in memory. With it, the host must create spill files.
     pub spill: Option<SpillOptions>,
 }
 

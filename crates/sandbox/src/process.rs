@@ -1,17 +1,17 @@
 //! The host-side state of one execution, which the WASI calls and the handle ABI share.
 
 use crate::HUGE_BUFFER_BYTES;
-use crate::file_system::FileSystem;
+use crate::file_system::{FileSystem, SpillOptions, SpillState};
 use crate::guest_memory::{GuestMemory, copy_prefix};
 use crate::handles::HandleTable;
 use crate::meter::{Account, Meter};
 use crate::read_ahead::ReadAhead;
-use crate::standard_output::{SpillOptions, StandardOutput};
 use crate::wasi::{DescriptorTable, Errno};
 use hashfold_model::{
     Abort, Application, Completion, Failure, Handle, Hash, Host, Map, Object, Outcome, Request,
     ResultMode, Set, Tree, UNRESERVED_MEMORY_BYTES, Value,
 };
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -21,6 +21,8 @@ const LOG_BYTES: usize = 8 << 10;
 const OBJECT_OVERHEAD_BYTES: u64 = 512;
 /// The host keeps an equal object once, with a reference for each call.
 const REPEATED_OBJECT_BYTES: u64 = 128;
+/// A spilled chunk keeps this fraction of its size in memory, for its hash and location.
+const SPILLED_MEMORY_DIVISOR: u64 = 8192;
 
 /// Why a host call did not succeed.
 #[derive(Debug)]
@@ -77,8 +79,9 @@ pub struct Resources<'a> {
     pub meter: Meter,
     /// Linear memories and tables.
     pub instance_bytes: u64,
-    /// The part of the result that is in a file.
-    spilled_bytes: u64,
+    /// The total size of standard output and the written files.
+    pub file_bytes: u64,
+    pub spilling: SpillState,
     /// Memory that the meter must not count, since that would change limits and prices.
     unmetered_bytes: u64,
     /// The copies that descriptors have read ahead.
@@ -95,8 +98,10 @@ impl Resources<'_> {
         let [result_bytes, temporary_bytes, metadata_bytes] =
             [Account::Result, Account::Temporary, Account::Metadata]
                 .map(|account| self.meter.get_current_bytes(account));
-        let buffer_bytes = (result_bytes - self.spilled_bytes).saturating_add(temporary_bytes);
-        // A buffer that grows is copied.
+        let spilled_bytes = self.file_bytes.saturating_sub(self.spilling.get_threshold_bytes());
+        let buffer_bytes = result_bytes.saturating_add(temporary_bytes) - spilled_bytes
+            + spilled_bytes / SPILLED_MEMORY_DIVISOR;
+        // A buffer has spare capacity, and is copied when it grows.
         let other_bytes =
             buffer_bytes.min(HUGE_BUFFER_BYTES) + metadata_bytes + self.instance_bytes;
         let unmetered_bytes = self.unmetered_bytes + self.read_ahead_bytes.load(Ordering::Relaxed);
@@ -111,6 +116,18 @@ impl Resources<'_> {
     pub fn allocate_bytes(&mut self, account: Account, byte_count: u64) -> Result<(), Abort> {
         self.meter.allocate_bytes(account, byte_count)?;
         self.reserve_memory()
+    }
+
+    /// Like [`Self::allocate_bytes`], for bytes that may be spilled.
+    pub fn allocate_file_bytes(&mut self, account: Account, byte_count: u64) -> Result<(), Abort> {
+        self.meter.allocate_bytes(account, byte_count)?;
+        self.file_bytes = self.file_bytes.saturating_add(byte_count);
+        self.reserve_memory()
+    }
+
+    pub fn release_file_bytes(&mut self, account: Account, byte_count: u64) {
+        self.meter.release_bytes(account, byte_count);
+        self.file_bytes -= byte_count;
     }
 
     /// Like [`Self::allocate_bytes`], for memory that no limit or price covers.
@@ -143,12 +160,30 @@ impl Resources<'_> {
         read_ahead: &mut ReadAhead,
     ) -> Result<usize, Abort> {
         let length = blob.size.saturating_sub(offset).min(buffer.len() as u64);
-        self.meter.charge_copy(length)?;
-        self.meter.input_bytes += length;
-        let (mut position, mut remaining) = (offset, &mut buffer[..length as usize]);
+        self.charge_input(length)?;
+        let buffer = &mut buffer[..length as usize];
+        self.copy_from_blob(blob, offset..offset + length, buffer, read_ahead)?;
+        Ok(buffer.len())
+    }
+
+    pub fn charge_input(&mut self, byte_count: u64) -> Result<(), Abort> {
+        self.meter.charge_copy(byte_count)?;
+        self.meter.input_bytes += byte_count;
+        Ok(())
+    }
+
+    /// Fills `buffer` from the start of `range`, all of which the caller has charged and will read.
+    pub fn copy_from_blob(
+        &mut self,
+        blob: &Handle,
+        range: Range<u64>,
+        buffer: &mut [u8],
+        read_ahead: &mut ReadAhead,
+    ) -> Result<(), Abort> {
+        let (mut position, mut remaining) = (range.start, buffer);
         while !remaining.is_empty() {
             if read_ahead.get_bytes_from(position).is_empty() {
-                let bytes = self.host.read_blob(blob, position, remaining.len() as u64)?;
+                let bytes = self.host.read_blob(blob, position, range.end - position)?;
                 if bytes.is_empty() {
                     return Err(Abort::MissingObject(*blob));
                 }
@@ -164,19 +199,24 @@ impl Resources<'_> {
             position += count as u64;
             remaining = &mut remaining[count..];
         }
-        Ok(length as usize)
+        Ok(())
     }
 
     pub fn store_object(&mut self, object: Object) -> Result<Handle, Abort> {
         let handle = object.handle();
-        let is_new = self.stored_hashes.insert(handle.hash);
+        self.count_stored_object(&handle)?;
+        self.host.store_object(object)?;
+        Ok(handle)
+    }
+
+    /// Reserves the memory that the host needs to keep `object`.
+    pub fn count_stored_object(&mut self, object: &Handle) -> Result<(), Abort> {
+        let is_new = self.stored_hashes.insert(object.hash);
         self.allocate_unmetered_bytes(if is_new {
             OBJECT_OVERHEAD_BYTES
         } else {
             REPEATED_OBJECT_BYTES
-        })?;
-        self.host.store_object(object)?;
-        Ok(handle)
+        })
     }
 
     /// Stores a growable buffer without its spare capacity, which a cache would not account for.
@@ -195,14 +235,13 @@ pub struct Process<'a> {
     pub elapsed_ns: u64,
     /// The number of random bytes delivered so far.
     pub random_offset: u64,
-    standard_output: StandardOutput<'a>,
     log: Vec<u8>,
 }
 
 impl<'a> Process<'a> {
     pub fn new(
         request: &Request<'a>,
-        spill_options: Option<&'a SpillOptions>,
+        spill_options: Option<SpillOptions>,
         host: &'a mut dyn Host,
     ) -> Self {
         Self {
@@ -211,7 +250,8 @@ impl<'a> Process<'a> {
                 host,
                 meter: Meter::new(request.limits),
                 instance_bytes: 0,
-                spilled_bytes: 0,
+                file_bytes: 0,
+                spilling: SpillState::new(spill_options),
                 unmetered_bytes: 0,
                 read_ahead_bytes: Arc::default(),
                 mounted_trees: Map::default(),
@@ -223,7 +263,6 @@ impl<'a> Process<'a> {
             handles: HandleTable::new(request.arguments),
             elapsed_ns: 0,
             random_offset: 0,
-            standard_output: StandardOutput::new(spill_options),
             log: Vec::new(),
         }
     }
@@ -255,10 +294,7 @@ impl<'a> Process<'a> {
             self.write_log(bytes);
             return Ok(());
         }
-        self.resources.meter.allocate_bytes(Account::Result, bytes.len() as u64)?;
-        self.resources.spilled_bytes = self.standard_output.spill_if_large(bytes.len() as u64)?;
-        self.resources.reserve_memory()?;
-        self.standard_output.append_bytes(bytes)
+        self.file_system.write_standard_output(&mut self.resources, bytes)
     }
 
     pub fn write_log(&mut self, bytes: &[u8]) {
@@ -278,9 +314,7 @@ impl<'a> Process<'a> {
             return Ok(completion);
         }
         let handle = match self.application.result {
-            ResultMode::Stdout => {
-                self.resources.store_object(self.standard_output.take_object()?)?
-            }
+            ResultMode::Stdout => self.file_system.store_standard_output(&mut self.resources)?,
             ResultMode::Directory => self.file_system.store_output(&mut self.resources)?,
         };
         Ok(Completion::Outcome(Outcome::Value(handle)))

@@ -218,7 +218,7 @@ impl Sandbox {
         match &*self.prepare_module(&get_module(request), key, Foreground, host)? {
             Ok((command, _)) => {
                 let runtime = self.get_runtime(command.runtime_kind)?;
-                Ok(command.execute(runtime, &slot, self.options.spill.as_ref(), request, host))
+                Ok(command.execute(runtime, &slot, self.options.spill, request, host))
             }
             Err(Rejection::Invalid(reason)) => {
                 Err(Termination::Failure(Failure::InvalidModule, reason.clone()))

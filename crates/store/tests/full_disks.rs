@@ -8,7 +8,6 @@ use hashfold_store::{
     CHUNK_BYTES, Disk, Error, Log, ObjectStore, ObjectStoreOptions, compute_reserve_bytes,
 };
 use rand::{SeedableRng, rngs::StdRng};
-use std::os::unix::fs::FileExt;
 
 const CAPACITY_BYTES: u64 = 16 << 20;
 const SMALL_BYTES: usize = 20_000;
@@ -159,38 +158,50 @@ async fn the_cache_yields_its_space_to_another_store_on_the_disk() {
     }
 }
 
-/// Returns a blob of two chunks that is a mapping of the returned file.
-fn create_mapped_blob() -> (Object, std::fs::File) {
-    let (file, length) = (tempfile::tempfile().unwrap(), LARGE_BYTES);
-    file.write_all_at(&vec![1; length], 0).unwrap();
-    let (hint, fd) = (std::ptr::null_mut(), std::os::fd::AsRawFd::as_raw_fd(&file));
-    // SAFETY: the kernel chooses an unused range, which is never unmapped.
-    let bytes: &'static [u8] = unsafe {
-        let address = libc::mmap(hint, length, libc::PROT_READ, libc::MAP_SHARED, fd, 0);
-        assert_ne!(address, libc::MAP_FAILED);
-        std::slice::from_raw_parts(address.cast(), length)
-    };
-    (Object::from_mapped_blob(bytes.into()), file)
+fn list_temporary_files(process: &Process) -> Vec<String> {
+    let mut names = process.disk.list_files("").unwrap();
+    names.retain(|name| name.ends_with(".tmp"));
+    names
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_mapped_blob_that_has_no_file_of_its_own_is_verified_at_every_read() {
+async fn a_spill_file_leaves_the_reserve_and_ends_with_its_owner_or_a_crash() {
+    let mut process = create_process();
+    let (store, chunk) = (open_store(&process, "objects"), vec![1; CHUNK_BYTES as usize]);
+    let file = store.create_spill_file().unwrap();
+    let error = (0..).find_map(|index| file.write_at(index * CHUNK_BYTES, &chunk).err()).unwrap();
+    assert_eq!(error.kind(), std::io::ErrorKind::StorageFull);
+    assert!(get_free_bytes(&process) >= compute_reserve_bytes(CAPACITY_BYTES));
+    drop(file);
+    assert!(list_temporary_files(&process).is_empty());
+
+    let _file = store.create_spill_file().unwrap();
+    process.restart(false);
+    assert_eq!(list_temporary_files(&process).len(), 1);
+    open_store(&process, "objects");
+    assert!(list_temporary_files(&process).is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_spill_file_becomes_a_blob_without_a_copy_and_is_verified_at_every_read() {
     for operation in ["read_chunk", "read_object", "promote_objects"] {
-        let process = Process::new(0);
+        let process = create_process();
         let store = open_store(&process, "objects");
-        process.disk.set_capacity(Some(CHUNK_BYTES));
-        let (blob, file) = create_mapped_blob();
-        let (hash, _pin) = (blob.handle().hash, store.insert_pinned(blob));
-        run_background_work().await;
-        let chunk = store.read_chunk(&hash, 0).unwrap().unwrap();
-        let object = store.read_object(&hash).unwrap().unwrap();
-        file.write_all_at(&[2], 1000).unwrap();
-        assert_eq!((chunk[1000], object.bytes()[1000]), (1, 1));
-        process.disk.set_capacity(None);
+        let blob = generate_blobs(0, CAPACITY_BYTES as usize / 4 * 3).next().unwrap();
+        let (hash, file) = (blob.handle().hash, store.create_spill_file().unwrap());
+        file.write_at(0, blob.bytes()).unwrap();
+        let _pin = store.pin(hash);
+        file.store_blob(blob.handle(), blob.chunk_hashes().unwrap().to_vec().into()).unwrap();
+        assert!(list_temporary_files(&process).is_empty());
+        assert_eq!(store.read_object(&hash).unwrap(), Some(blob.clone()));
+
+        let suffix = process.disk.list_files("objects.blob.").unwrap().remove(0);
+        let file = process.disk.open_file(&format!("objects.blob.{suffix}")).unwrap().unwrap();
+        file.write_at(1000, &[!blob.bytes()[1000]]).unwrap();
         match operation {
             "read_chunk" => assert!(store.read_chunk(&hash, 0).unwrap().is_none()),
             "read_object" => assert!(store.read_object(&hash).unwrap().is_none()),
-            _ => assert!(store.promote_objects(vec![(hash, 0)]).await.is_err()),
+            _ => assert_eq!(store.promote_objects(vec![(hash, 0)]).await.unwrap(), [hash]),
         }
         assert_eq!(store.find_handle(&hash), None, "{operation}");
     }

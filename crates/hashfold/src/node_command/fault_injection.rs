@@ -114,6 +114,14 @@ impl Host for RecordingHost<'_> {
         self.host.store_object(object)
     }
 
+    fn create_spill_file(&mut self) -> std::io::Result<Box<dyn hashfold_model::SpillFile>> {
+        self.host.create_spill_file()
+    }
+
+    fn retain_spilled_blob(&mut self, blob: &Handle) {
+        self.host.retain_spilled_blob(blob);
+    }
+
     fn reserve_memory(&mut self, size_bytes: u64) -> Result<u64, Abort> {
         self.host.reserve_memory(size_bytes)
     }

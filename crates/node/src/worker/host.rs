@@ -317,7 +317,7 @@ impl Host for NodeHost<'_> {
 
     fn store_object(&mut self, object: Object) -> Result<(), Abort> {
         let (size_bytes, limit_bytes) =
-            (object.bytes().len() as u64, self.worker.options.max_encoding_bytes);
+            (object.get_length(), self.worker.options.max_encoding_bytes);
         if object.handle().kind != Kind::Blob && size_bytes > limit_bytes {
             let reason = AbortReason::OversizedEncoding { size_bytes, limit_bytes };
             self.interruption = Some(Ending::Stopped(reason.into()));
@@ -331,6 +331,15 @@ impl Host for NodeHost<'_> {
             self.worker.store.try_insert_pinned(object).ok_or(Abort::DiskFull { size_bytes })?;
         self.continuation.holds.push((hash, pin.into()));
         Ok(())
+    }
+
+    fn create_spill_file(&mut self) -> std::io::Result<Box<dyn hashfold_model::SpillFile>> {
+        self.worker.store.create_spill_file()
+    }
+
+    fn retain_spilled_blob(&mut self, blob: &Handle) {
+        self.last_stored = Some(blob.hash);
+        self.continuation.holds.push((blob.hash, self.worker.store.pin(blob.hash).into()));
     }
 
     fn reserve_memory(&mut self, size_bytes: u64) -> Result<u64, Abort> {

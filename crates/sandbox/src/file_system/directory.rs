@@ -144,7 +144,7 @@ impl FileSystem {
             if let (Content::Directory(directory), 0) = (&mut child.content, child.link_count) {
                 directory.parent = inode;
             }
-            self.free_if_unused(&mut resources.meter, inode);
+            self.free_if_unused(resources, inode);
         }
         Ok(())
     }

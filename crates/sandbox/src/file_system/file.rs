@@ -1,17 +1,27 @@
-//! The contents of regular files.
+//! Reads and writes of regular files and of standard output, with their metering.
 
+use super::written_file::WrittenFile;
 use super::{Content, FileSystem, InodeIndex};
-use crate::guest_memory::copy_prefix;
-use crate::meter::reserve_buffer;
+use crate::meter::Account;
 use crate::process::{CallResult, Resources};
 use crate::read_ahead::ReadAhead;
 use crate::wasi::Errno;
-use hashfold_model::Abort;
+use hashfold_model::{Abort, Handle};
+
+/// The unit in which a gap is filled, and a mounted blob is copied.
+const BLOCK_BYTES: u64 = 64 << 10;
+static ZEROS: [u8; BLOCK_BYTES as usize] = [0; _];
+
+#[derive(Clone, Copy)]
+enum Destination {
+    StandardOutput,
+    File(InodeIndex),
+}
 
 impl FileSystem {
     /// Fills `buffer` up to the end of the file, and returns the number of bytes.
     pub fn read_file(
-        &self,
+        &mut self,
         resources: &mut Resources<'_>,
         index: InodeIndex,
         offset: u64,
@@ -20,9 +30,16 @@ impl FileSystem {
     ) -> CallResult<usize> {
         match &self.get_inode(index).content {
             Content::Blob(blob) => Ok(resources.read_blob(blob, offset, buffer, read_ahead)?),
-            Content::Buffer(bytes) => {
-                let count = copy_prefix(buffer, bytes.get(offset as usize..).unwrap_or_default());
-                resources.meter.charge_copy(count as u64)?;
+            Content::Written(file) => {
+                let length = file.get_size().saturating_sub(offset).min(buffer.len() as u64);
+                resources.meter.charge_copy(length)?;
+                let mut count = 0;
+                while count < length as usize {
+                    let (file, position) =
+                        (self.get_file(Destination::File(index)), offset + count as u64);
+                    count += file.read_chunk(resources, position, &mut buffer[count..])?;
+                    self.spill_if_due(resources)?;
+                }
                 Ok(count)
             }
             Content::Directory(_) | Content::SymbolicLink(_) => Err(Errno::Badf.into()),
@@ -41,14 +58,26 @@ impl FileSystem {
         }
         let end = check_file_size(offset.saturating_add(bytes.len() as u64))?;
         resources.meter.charge_copy(bytes.len() as u64)?;
-        let buffer = self.reserve_file(resources, index, end.max(self.get_size(index)))?;
-        if offset as usize > buffer.len() {
-            resources.meter.charge_copy(offset - buffer.len() as u64)?;
-            buffer.resize(offset as usize, 0);
-        }
-        let overwritten_count = copy_prefix(&mut buffer[offset as usize..], bytes);
-        buffer.extend_from_slice(&bytes[overwritten_count..]);
-        Ok(())
+        self.reserve_file(resources, index, end.max(self.get_size(index)))?;
+        self.extend_file(resources, index, offset)?;
+        Ok(self.write_bytes(resources, Destination::File(index), offset, bytes)?)
+    }
+
+    pub fn write_standard_output(
+        &mut self,
+        resources: &mut Resources<'_>,
+        bytes: &[u8],
+    ) -> Result<(), Abort> {
+        resources.allocate_file_bytes(Account::Result, bytes.len() as u64)?;
+        let offset = self.standard_output.get_size();
+        self.write_bytes(resources, Destination::StandardOutput, offset, bytes)
+    }
+
+    pub fn store_standard_output(
+        &mut self,
+        resources: &mut Resources<'_>,
+    ) -> Result<Handle, Abort> {
+        std::mem::take(&mut self.standard_output).store_blob(resources)
     }
 
     pub fn set_size(
@@ -57,40 +86,79 @@ impl FileSystem {
         index: InodeIndex,
         size: u64,
     ) -> CallResult {
-        let buffer = self.reserve_file(resources, index, check_file_size(size)?)?;
-        resources.meter.charge_copy(size.saturating_sub(buffer.len() as u64))?;
-        buffer.resize(size as usize, 0);
-        if buffer.len() < buffer.capacity() / 4 {
-            buffer.shrink_to_fit();
+        self.reserve_file(resources, index, check_file_size(size)?)?;
+        if size < self.get_size(index) {
+            self.get_file(Destination::File(index)).truncate(resources, size)?;
+            self.spill_if_due(resources)?;
+        }
+        Ok(self.extend_file(resources, index, size)?)
+    }
+
+    fn get_file(&mut self, destination: Destination) -> &mut WrittenFile {
+        match destination {
+            Destination::StandardOutput => &mut self.standard_output,
+            Destination::File(index) => match &mut self.get_inode_mut(index).content {
+                Content::Written(file) => file,
+                _ => unreachable!("only a regular file is opened for writing"),
+            },
+        }
+    }
+
+    fn write_bytes(
+        &mut self,
+        resources: &mut Resources<'_>,
+        destination: Destination,
+        mut offset: u64,
+        mut bytes: &[u8],
+    ) -> Result<(), Abort> {
+        while !bytes.is_empty() {
+            let count = self.get_file(destination).write_chunk(resources, offset, bytes)?;
+            (offset, bytes) = (offset + count as u64, &bytes[count..]);
+            self.spill_if_due(resources)?;
         }
         Ok(())
     }
 
-    /// Accounts for the file at `size` bytes, and returns its buffer, which the caller must bring
-    /// to that length. Of a mounted blob, at most `size` bytes are copied.
+    /// Appends zeros to a file that is smaller than `size`.
+    fn extend_file(
+        &mut self,
+        resources: &mut Resources<'_>,
+        index: InodeIndex,
+        size: u64,
+    ) -> Result<(), Abort> {
+        let old_size = self.get_size(index);
+        resources.meter.charge_copy(size.saturating_sub(old_size))?;
+        for offset in (old_size..size).step_by(ZEROS.len()) {
+            let zeros = &ZEROS[..BLOCK_BYTES.min(size - offset) as usize];
+            self.write_bytes(resources, Destination::File(index), offset, zeros)?;
+        }
+        Ok(())
+    }
+
+    /// Accounts for the file at `size` bytes, to which the caller must bring it. Of a mounted blob,
+    /// at most `size` bytes are copied.
     fn reserve_file(
         &mut self,
         resources: &mut Resources<'_>,
         index: InodeIndex,
         size: u64,
-    ) -> Result<&mut Vec<u8>, Abort> {
+    ) -> Result<(), Abort> {
         let inode = self.get_inode_mut(index);
-        if let Content::Buffer(buffer) = &inode.content {
-            resources.meter.release_bytes(inode.account, buffer.len() as u64);
+        if let Content::Written(file) = &inode.content {
+            resources.release_file_bytes(inode.account, file.get_size());
         }
-        resources.allocate_bytes(inode.account, size)?;
-        if let Content::Blob(blob) = &inode.content {
-            let mut buffer = Vec::new();
-            reserve_buffer(&mut buffer, size)?;
-            buffer.resize(size.min(blob.size) as usize, 0);
-            resources.read_blob(blob, 0, &mut buffer, &mut ReadAhead::default())?;
-            inode.content = Content::Buffer(buffer);
+        resources.allocate_file_bytes(inode.account, size)?;
+        let Content::Blob(blob) = inode.content else { return Ok(()) };
+        let (length, mut read_ahead) = (size.min(blob.size), ReadAhead::default());
+        resources.charge_input(length)?;
+        inode.content = Content::Written(WrittenFile::default());
+        let mut buffer = vec![0; BLOCK_BYTES.min(length) as usize];
+        for offset in (0..length).step_by(BLOCK_BYTES as usize) {
+            let block = &mut buffer[..BLOCK_BYTES.min(length - offset) as usize];
+            resources.copy_from_blob(&blob, offset..length, block, &mut read_ahead)?;
+            self.write_bytes(resources, Destination::File(index), offset, block)?;
         }
-        let Content::Buffer(buffer) = &mut inode.content else {
-            unreachable!("only a regular file is opened for writing")
-        };
-        reserve_buffer(buffer, size)?;
-        Ok(buffer)
+        Ok(())
     }
 }
 

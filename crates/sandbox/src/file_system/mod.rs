@@ -1,4 +1,4 @@
-//! The in-memory file system of one execution.
+//! The private file system of one execution.
 //!
 //! A mounted tree gets inodes only for the entries that the procedure touches, and a mounted blob
 //! is copied only when it is written. Inode numbers and directory cookies are assigned in the order
@@ -10,16 +10,20 @@ mod mount;
 mod namespace;
 mod output;
 mod path;
+mod spilling;
+mod written_file;
 
 pub use namespace::OpenOptions;
 pub use path::Location;
+pub use spilling::{SpillOptions, SpillState};
 
-use crate::meter::{Account, Meter};
+use crate::meter::Account;
 use crate::process::Resources;
 use crate::wasi::{Errno, FileType, START_TIME_NS};
 use directory::Directory;
 use hashfold_model::{Abort, Handle, Kind};
 use std::rc::Rc;
+use written_file::WrittenFile;
 
 pub type InodeIndex = u32;
 pub const ROOT: InodeIndex = 0;
@@ -29,7 +33,7 @@ const INODE_BYTES: u64 = 256;
 enum Content {
     /// A file that has not been written since it was mounted.
     Blob(Handle),
-    Buffer(Vec<u8>),
+    Written(WrittenFile),
     Directory(Directory),
     SymbolicLink(Rc<str>),
 }
@@ -87,6 +91,8 @@ pub struct FileStatus {
 pub struct FileSystem {
     inodes: Vec<Inode>,
     free_indexes: Vec<InodeIndex>,
+    /// It has no inode, since that would change the numbers of the others.
+    standard_output: WrittenFile,
 }
 
 impl FileSystem {
@@ -95,7 +101,7 @@ impl FileSystem {
         let root = Inode::new(Content::Directory(Directory::new(None)), false, Account::Temporary);
         let mut inodes = Vec::with_capacity(12);
         inodes.push(Inode { link_count: 1, descriptor_count: 1, ..root });
-        Self { inodes, free_indexes: Vec::new() }
+        Self { inodes, free_indexes: Vec::new(), standard_output: WrittenFile::default() }
     }
 
     fn get_inode(&self, index: InodeIndex) -> &Inode {
@@ -126,22 +132,23 @@ impl FileSystem {
         Ok(index)
     }
 
-    fn free_if_unused(&mut self, meter: &mut Meter, index: InodeIndex) {
+    fn free_if_unused(&mut self, resources: &mut Resources<'_>, index: InodeIndex) {
         let inode = self.get_inode_mut(index);
         if inode.link_count == 0 && inode.descriptor_count == 0 {
-            meter.release_bytes(Account::Metadata, inode.content.count_metadata_bytes());
-            if let Content::Buffer(buffer) = &inode.content {
-                meter.release_bytes(inode.account, buffer.len() as u64);
+            resources.meter.release_bytes(Account::Metadata, inode.content.count_metadata_bytes());
+            let empty_content = Content::Written(WrittenFile::default());
+            if let Content::Written(file) = std::mem::replace(&mut inode.content, empty_content) {
+                resources.release_file_bytes(inode.account, file.get_size());
+                file.delete(resources);
             }
-            inode.content = Content::Buffer(Vec::new());
             self.free_indexes.push(index);
         }
     }
 
     /// Releases an inode that `open_inode` returned.
-    pub fn close_inode(&mut self, meter: &mut Meter, index: InodeIndex) {
+    pub fn close_inode(&mut self, resources: &mut Resources<'_>, index: InodeIndex) {
         self.get_inode_mut(index).descriptor_count -= 1;
-        self.free_if_unused(meter, index);
+        self.free_if_unused(resources, index);
     }
 
     fn check_writable(&self, index: InodeIndex) -> Result<(), Errno> {
@@ -150,7 +157,7 @@ impl FileSystem {
 
     pub fn get_file_type(&self, index: InodeIndex) -> FileType {
         match self.get_inode(index).content {
-            Content::Blob(_) | Content::Buffer(_) => FileType::RegularFile,
+            Content::Blob(_) | Content::Written(_) => FileType::RegularFile,
             Content::Directory(_) => FileType::Directory,
             Content::SymbolicLink(_) => FileType::SymbolicLink,
         }
@@ -163,7 +170,7 @@ impl FileSystem {
     pub fn get_size(&self, index: InodeIndex) -> u64 {
         match &self.get_inode(index).content {
             Content::Blob(handle) => handle.size,
-            Content::Buffer(buffer) => buffer.len() as u64,
+            Content::Written(file) => file.get_size(),
             Content::Directory(_) => 0,
             Content::SymbolicLink(target) => target.len() as u64,
         }

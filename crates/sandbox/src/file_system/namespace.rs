@@ -32,7 +32,7 @@ impl FileSystem {
         let follows_link = (options.follows_link || location.path.ends_with('/')) && !is_exclusive;
         let resolution = self.resolve_path(resources, location, follows_link)?;
         let inode = if options.creates && (is_exclusive || resolution.inode.is_none()) {
-            self.create_inode(resources, &resolution, Content::Buffer(Vec::new()))?
+            self.create_inode(resources, &resolution, Content::Written(Default::default()))?
         } else {
             self.expect_inode(&resolution)?
         };

@@ -42,10 +42,10 @@ impl FileSystem {
             let handle = match (handles.get(&child), &mut self.get_inode_mut(child).content) {
                 (Some(handle), _) => *handle,
                 (None, Content::Blob(handle)) => *handle,
-                (None, Content::Buffer(buffer)) => {
-                    result_bytes += buffer.len() as u64;
+                (None, Content::Written(file)) => {
+                    result_bytes += file.get_size();
                     resources.meter.record_peak(Account::Result, result_bytes)?;
-                    let handle = resources.store_buffer(std::mem::take(buffer))?;
+                    let handle = std::mem::take(file).store_blob(resources)?;
                     handles.insert(child, handle);
                     handle
                 }

@@ -209,7 +209,7 @@ impl Process<'_> {
 
     fn release_descriptor(&mut self, descriptor: &Descriptor) {
         if let Some(inode) = descriptor.get_inode() {
-            self.file_system.close_inode(&mut self.resources.meter, inode);
+            self.file_system.close_inode(&mut self.resources, inode);
         }
     }
 

@@ -140,6 +140,13 @@ impl Step {
     }
 
     pub fn execute_on(&mut self, engine: &dyn Engine) -> Execution {
+        let mut host = std::mem::take(&mut self.host);
+        let execution = self.execute_with_host(engine, &mut host);
+        self.host = host;
+        execution
+    }
+
+    pub fn execute_with_host(&mut self, engine: &dyn Engine, host: &mut dyn Host) -> Execution {
         self.application.paths = self.bindings.keys().cloned().collect();
         let mut arguments = vec![Value::Object(self.module)];
         arguments.extend(self.bindings.values());
@@ -150,7 +157,7 @@ impl Step {
             cancellation_group: self.cancellation_group,
             code: self.code,
         };
-        engine.execute(&request, &mut self.host)
+        engine.execute(&request, host)
     }
 
     pub fn execute(&mut self) -> Execution {

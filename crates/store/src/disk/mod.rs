@@ -160,7 +160,16 @@ pub(crate) struct TemporaryFile {
 impl TemporaryFile {
     /// `name` must be unique among live temporary files.
     pub fn create(disk: &Arc<dyn Disk>, name: &str) -> Result<Self> {
-        Ok(Self { disk: disk.clone(), file: disk.create_file(&format!("{name}.tmp"))? })
+        Ok(Self { disk: disk.clone(), file: disk.create_file(&Self::format_name(name))? })
+    }
+
+    pub fn format_name(name: &str) -> String {
+        format!("{name}.tmp")
+    }
+
+    /// `file` has a name from [`Self::format_name`].
+    pub fn from_file(disk: &Arc<dyn Disk>, file: Arc<dyn DiskFile>) -> Self {
+        Self { disk: disk.clone(), file }
     }
 
     pub fn rename_to(&self, name: &str) -> Result<()> {

@@ -207,9 +207,12 @@ impl BlobSet {
         self.open_blobs.remove(hash);
     }
 
+    pub fn allocate_temporary_name(&self) -> String {
+        format!("{}{}", self.prefix, self.temporary_count.fetch_add(1, Relaxed))
+    }
+
     pub fn create_temporary_file(&self) -> Result<TemporaryFile> {
-        let number = self.temporary_count.fetch_add(1, Relaxed);
-        TemporaryFile::create(&self.disk, &format!("{}{number}", self.prefix))
+        TemporaryFile::create(&self.disk, &self.allocate_temporary_name())
     }
 
     /// Completes `temporary`, which holds the blob's bytes, and makes it the blob's file.

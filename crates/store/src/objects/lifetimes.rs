@@ -15,7 +15,7 @@ use tokio::sync::Notify;
 pub const ENTRY_OVERHEAD_BYTES: u64 = 256;
 
 fn get_weight(object: &Object) -> u64 {
-    object.bytes().len() as u64 + ENTRY_OVERHEAD_BYTES
+    object.get_length() + ENTRY_OVERHEAD_BYTES
 }
 
 /// An entry has a pin, an object, or both.
@@ -62,12 +62,6 @@ impl LifetimeTable {
             .filter(|(_, entry)| entry.pin_count > 0)
             .map(|(hash, _)| *hash)
             .collect()
-    }
-
-    /// The size of the unwritten objects that are in temporary files. It visits every entry.
-    pub fn sum_mapped_bytes(&self) -> u64 {
-        let objects = self.entries.values().filter_map(|entry| Some(&entry.unwritten.as_ref()?.0));
-        objects.filter(|object| object.is_mapped()).map(|object| object.bytes().len() as u64).sum()
     }
 
     pub fn find_object(&self, hash: &Hash) -> Option<Object> {

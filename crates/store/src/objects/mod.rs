@@ -21,6 +21,7 @@ mod reservation;
 mod segments;
 mod shards;
 mod space;
+mod spill_file;
 mod spilling;
 mod write;
 
@@ -307,9 +308,9 @@ impl Shared {
 
     fn keep_in_memory(&self, key: MemoryKey, value: MemoryValue) {
         let length = match &value {
-            MemoryValue::Object(object) => object.bytes().len(),
-            MemoryValue::Chunk(bytes) => bytes.len(),
+            MemoryValue::Object(object) => object.get_length(),
+            MemoryValue::Chunk(bytes) => bytes.len() as u64,
         };
-        self.memory.insert(key, value, length as u64 + ENTRY_OVERHEAD_BYTES);
+        self.memory.insert(key, value, length + ENTRY_OVERHEAD_BYTES);
     }
 }

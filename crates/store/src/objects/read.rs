@@ -47,15 +47,15 @@ impl ObjectStore {
     pub fn find_length(&self, hash: &Hash) -> Option<u64> {
         let shared = &self.shared;
         let find_in = |segments| Some(find_extent(segments, hash)?.length);
-        (shared.find_in_memory(hash).map(|object| object.bytes().len() as u64))
+        (shared.find_in_memory(hash).map(|object| object.get_length()))
             .or_else(|| find_in(&shared.durable_segments))
             .or_else(|| find_in(&shared.cache_segments))
             .or_else(|| Some(shared.blobs.find_info(hash)?.handle.size))
     }
 
-    /// Never reads the disk, and so omits a mapped blob.
+    /// Never reads the disk.
     pub fn find_in_memory(&self, hash: &Hash) -> Option<Object> {
-        self.shared.find_in_memory(hash).filter(|object| !object.is_mapped())
+        self.shared.find_in_memory(hash)
     }
 
     pub fn is_durable(&self, hash: &Hash) -> bool {
@@ -78,16 +78,8 @@ impl ObjectStore {
 
     /// Reads a whole object into memory, also a large blob.
     pub fn read_object(&self, hash: &Hash) -> Result<Option<Object>> {
-        match self.shared.read_small_object(hash)? {
-            Some(object) if object.is_mapped() => {
-                let copy = Object::from_blob(object.bytes().to_vec());
-                if copy.handle() == object.handle() {
-                    return Ok(Some(copy));
-                }
-                self.shared.drop_damaged_mapping(hash);
-            }
-            Some(object) => return Ok(Some(object)),
-            None => {}
+        if let Some(object) = self.shared.read_small_object(hash)? {
+            return Ok(Some(object.into_contiguous()));
         }
         self.shared.use_blob(hash, |blob| {
             let mut bytes = Vec::new();
@@ -218,10 +210,8 @@ impl Shared {
         }
         let object =
             if has_file { self.find_in_memory(hash) } else { self.read_small_object(hash)? };
-        if let Some(object) = object
-            && let Some(chunk) = self.slice_chunk(&object, index)?
-        {
-            return Ok(Some(chunk));
+        if let Some(object) = object {
+            return get_chunk_range(&object.handle(), index).map(|_| Some(object.get_chunk(index)));
         }
         self.use_blob(hash, |blob| {
             // The page cache may hold a blob that the memory cache cannot.
@@ -235,26 +225,6 @@ impl Shared {
             }
             Ok(Some(chunk))
         })
-    }
-
-    /// Returns `None`, and drops `blob`, if it is a mapping of a damaged file.
-    pub(super) fn slice_chunk(&self, blob: &Object, index: u64) -> Result<Option<Bytes>> {
-        let chunk = blob.bytes().slice(get_chunk_range(&blob.handle(), index)?);
-        if !blob.is_mapped() {
-            return Ok(Some(chunk));
-        }
-        let copy = Bytes::copy_from_slice(&chunk);
-        if ChunkHashes::from_object(blob)?.verify_chunk(index, &copy).is_err() {
-            self.drop_damaged_mapping(&blob.handle().hash);
-            return Ok(None);
-        }
-        Ok(Some(copy))
-    }
-
-    fn drop_damaged_mapping(&self, hash: &Hash) {
-        self.lifetimes.table.write().remove_object(hash);
-        self.memory.remove(&(*hash, None));
-        self.report_loss(hash, None);
     }
 
     fn keep_if_repeated(&self, key: MemoryKey, create_value: impl FnOnce() -> MemoryValue) {

@@ -23,8 +23,7 @@ pub enum CacheSpace {
 impl ObjectStore {
     pub fn classify_cache_space(&self) -> CacheSpace {
         let Some(space) = self.shared.disk.get_space() else { return CacheSpace::Reduced };
-        let mapped_bytes = self.shared.lifetimes.table.read().sum_mapped_bytes();
-        let cache_bytes = self.get_usage().disk_cache_bytes + mapped_bytes;
+        let cache_bytes = self.get_usage().disk_cache_bytes;
         match space.free_bytes.saturating_add(cache_bytes) {
             bytes if bytes < space.get_reserve_bytes() / 2 * 3 => CacheSpace::Exhausted,
             bytes if bytes < space.total_bytes / 2 => CacheSpace::Reduced,

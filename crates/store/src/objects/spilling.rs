@@ -42,12 +42,11 @@ impl ObjectStore {
     /// Like [`Self::insert_pinned`], but returns `None` if the disk refuses the pinned objects, and
     /// they exceed the memory cache with this one.
     pub fn try_insert_pinned(&self, object: Object) -> Option<PinGuard> {
-        let (is_mapped, size_bytes) = (object.is_mapped(), object.bytes().len() as u64);
+        let size_bytes = object.get_length();
         let pin = self.insert_pinned(object);
         let cache_bytes = self.shared.options.memory_cache_bytes;
         let margin_bytes = if size_bytes <= SMALL_OBJECT_BYTES { cache_bytes / 16 } else { 0 };
-        // A mapped object is in a file already.
-        if is_mapped || !self.shared.has_unwritable_bytes(cache_bytes + margin_bytes) {
+        if !self.shared.has_unwritable_bytes(cache_bytes + margin_bytes) {
             return Some(pin);
         }
         pin.allow_discarding();
@@ -135,8 +134,7 @@ impl Shared {
             if objects.iter().any(|unwritten| unwritten.is_pinned) {
                 tracing::trace!(target: "mechanism", "spill");
             }
-            state.written_bytes +=
-                objects.iter().map(|u| u.object.bytes().len() as u64).sum::<u64>();
+            state.written_bytes += objects.iter().map(|u| u.object.get_length()).sum::<u64>();
             self.write_objects(objects, false)?;
             parking_lot::MutexGuard::unlock_fair(state);
         }

@@ -11,7 +11,7 @@ use std::mem;
 use tokio::sync::oneshot;
 
 /// Bounds the memory that promoting many small objects uses.
-const PROMOTION_BATCH_BYTES: usize = 16 << 20;
+const PROMOTION_BATCH_BYTES: u64 = 16 << 20;
 
 pub struct CommitRequest {
     objects: Vec<(Object, Position)>,
@@ -92,7 +92,6 @@ impl ObjectStore {
                     }
                     self.shared.find_in_memory(&hash)
                 }
-                // `write_large_blob` verifies a mapping, without a copy of all of it.
                 Some(object) => Some(object),
                 None => self.shared.tasks.run_blocking(move || store.read_object(&hash)).await?,
             };
@@ -100,7 +99,7 @@ impl ObjectStore {
                 absent_hashes.push(hash);
                 continue;
             };
-            batch_bytes += object.bytes().len();
+            batch_bytes += object.get_length();
             batch.push((object, position));
             if batch_bytes >= PROMOTION_BATCH_BYTES {
                 self.insert_durable(mem::take(&mut batch)).await?;
@@ -191,8 +190,7 @@ impl Shared {
         let temporary = self.blobs.create_temporary_file()?;
         // A running write counts twice as it proceeds, so one long write would refuse others.
         for index in 0..hashes.chunk_count() {
-            let create_error = || Error::corrupt(temporary.file.name(), "its source is damaged");
-            let chunk = self.slice_chunk(blob, index)?.ok_or_else(create_error)?;
+            let chunk = blob.get_chunk(index);
             let write = || temporary.file.write_at(index * CHUNK_BYTES, &chunk);
             self.retry_if_full(chunk.len() as u64, access, write)?;
         }
