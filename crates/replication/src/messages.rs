@@ -25,7 +25,7 @@ declare_rpcs! {
     200: WriteRecords => PackedEntries,
     201: ReadRecords => FoundRecords,
     202: CompareRecords => Comparison,
-    210: StoreReplicas => Vec<u32>,
+    210: StoreReplicas => StoredReplicas,
     211: WriteUploadChunk => (),
     212: FinishUpload => Vec<(NodeIndex, Handle)>,
     213: AbortUpload => (),
@@ -96,10 +96,19 @@ pub enum Comparison {
     Different(Vec<u64>),
 }
 
-/// Makes the receiver hold synced copies. The reply lists the offsets of those that it does not.
+/// Makes the receiver hold synced copies.
 #[derive(Serialize, Deserialize)]
 pub struct StoreReplicas {
     pub replicas: Vec<ReplicaOffer>,
+}
+
+/// Offsets into the request's offers.
+#[derive(Serialize, Deserialize)]
+pub struct StoredReplicas {
+    /// The receiver has no synced copy of these.
+    pub rejected_offsets: Vec<u32>,
+    /// The large blobs of which it had no durable copy, and has hashed and synced one for this request.
+    pub new_offsets: Vec<u32>,
 }
 
 #[derive(Serialize, Deserialize)]

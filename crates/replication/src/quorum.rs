@@ -304,6 +304,7 @@ impl QuorumWrite {
             required_count,
             stray_indexes,
             bypassed_holders,
+            new_copies: Map::default(),
         }
     }
 
@@ -384,6 +385,8 @@ pub struct Acknowledgements {
     /// See [`crate::WrittenRecords::stray_indexes`].
     pub stray_indexes: Vec<usize>,
     pub bypassed_holders: BTreeSet<NodeIndex>,
+    /// By an item's index, the nodes of `Source::NewCopies`.
+    pub new_copies: Map<usize, NodeList>,
 }
 
 impl Acknowledgements {

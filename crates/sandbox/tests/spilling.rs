@@ -250,7 +250,10 @@ fn random_file_operations_keep_their_outcomes_and_usage() {
         let outcome = outcome.unwrap_or_else(|abort| abort.to_string());
         hasher.update(format!("{outcome} {figures:?}").as_bytes());
     }
-    assert_eq!(hasher.finalize().to_hex().as_str(), "e89b2c2dff90a8db2e42de8cc9f9f93eb09699a3c40fe95173b20d1e786c303a");
+    assert_eq!(
+        hasher.finalize().to_hex().as_str(),
+        "e89b2c2dff90a8db2e42de8cc9f9f93eb09699a3c40fe95173b20d1e786c303a"
+    );
 }
 
 #[test]

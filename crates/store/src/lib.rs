@@ -20,7 +20,7 @@ pub use error::{Error, Result};
 pub use log::{Log, LogRecovery};
 pub use objects::{
     BlobWriter, CHUNK_BYTES, CacheReservation, CacheSpace, Cell, ChunkHashes, ChunkRead, ChunkTier,
-    ObjectStore, ObjectStoreOptions, PinGuard, Replica, Retention, Shard, ShardWriter, StoreUsage,
-    is_large_blob,
+    ObjectStore, ObjectStoreOptions, PendingReplica, PinGuard, Replica, Retention, Shard,
+    ShardWriter, StoreUsage, is_large_blob,
 };
 pub use table::{Table, TableOptions, Update};

@@ -10,6 +10,9 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 const BATCH_SIZE: usize = 8192;
 const MAX_CALLS_PER_NODE: u32 = 2;
+/// A large output gains nothing from waiting for a batch, and a few connections do not fill a link.
+const MAX_LARGE_CALLS_PER_NODE: u32 = 8;
+const MIN_LARGE_OUTPUT_BYTES: u64 = 16 << 20;
 /// In a large cluster, different nodes may fail more often than one confirmation takes.
 const MAX_FIRST_FAILURE_CONFIRMATION_COUNT: u32 = 3;
 /// Copying large results takes long. The transport still notices a failed peer at once.
@@ -144,14 +147,21 @@ impl RunDriver {
         }
         let mut waiting = std::mem::take(&mut self.persistence.waiting);
         waiting.retain(|holder, steps| {
-            while !steps.is_empty()
-                && self.persistence.call_counts.get(holder).is_none_or(|n| *n < MAX_CALLS_PER_NODE)
+            while let Some(limit) = steps.last().map(|step| self.select_call_limit(*step))
+                && self.persistence.call_counts.get(holder).is_none_or(|count| *count < limit)
             {
                 self.call_holder(*holder, steps.split_off(steps.len().saturating_sub(BATCH_SIZE)));
             }
             !steps.is_empty()
         });
         self.persistence.waiting = waiting;
+    }
+
+    fn select_call_limit(&self, step: StepIndex) -> u32 {
+        match self.progress.find_value(step).map(|value| value.handle.size) {
+            Some(MIN_LARGE_OUTPUT_BYTES..) => MAX_LARGE_CALLS_PER_NODE,
+            _ => MAX_CALLS_PER_NODE,
+        }
     }
 
     fn queue_output(&mut self, step: StepIndex, failed_node: Option<NodeIndex>) {

@@ -2,7 +2,7 @@
 
 use super::replicas::Source;
 use super::upload::group_by_height;
-use super::{FencingToken, Grant, GrantState, ObjectRecord, Offer, Placement};
+use super::{FencingToken, Grant, GrantState, ObjectRecord, Offer};
 use crate::placement::SegmentCache;
 use crate::stripes::{StripeLocation, StripeSurvey};
 use crate::transfer::estimate_length;
@@ -30,6 +30,8 @@ struct Replicas {
     /// What the record granted to the tenant before.
     recorded_grant: Option<Grant>,
     holders: Result<NodeList, PersistError>,
+    /// Those of `holders` whose copies this operation has created.
+    new_copies: NodeList,
     /// The recorded stripe at first, and later a full one. The object then needs no replicas.
     stripe: Option<StripeLocation>,
 }
@@ -64,7 +66,7 @@ impl State {
         self.commit_stripes(&objects, &mut replicas, &grant).await;
         let hashes = objects.iter().map(|object| object.handle.hash);
         for indexes in group_by_height(hashes, &closure.trees) {
-            let mut records = Vec::new();
+            let (mut records, mut offers) = (Vec::new(), Vec::new());
             for index in indexes {
                 let (handle, replicas) = (objects[index].handle, &replicas[index]);
                 let mut entries =
@@ -74,6 +76,12 @@ impl State {
                 {
                     (Ok(_), Some(_)) => {}
                     (Ok(holders), None) => {
+                        offers.push(match replicas.new_copies.clone() {
+                            nodes if nodes.is_empty() => {
+                                Offer::from_nodes(handle, replicas.position, holders.clone())
+                            }
+                            nodes => Offer::from_new_copies(handle, replicas.position, nodes),
+                        });
                         let mut record = ObjectRecord::new(handle, replicas.position, holders)
                             .with_tree(closure.trees.get(&handle.hash));
                         record.placement.generation = replicas.generation;
@@ -83,11 +91,6 @@ impl State {
                     (Err(error), _) => _ = errors.insert(handle.hash, error),
                 }
             }
-            let create_offer = |(hash, record): &(Hash, ObjectRecord)| {
-                let Placement { position, holders, .. } = record.placement.clone();
-                Offer::from_nodes(record.get_handle(*hash), position, holders)
-            };
-            let offers: Vec<Offer> = records.iter().map(create_offer).collect();
             if self
                 .write_object_records(records, confirmed_at, barrier, |offset| {
                     offers[offset].clone()
@@ -119,6 +122,7 @@ impl State {
                 generation: 0,
                 recorded_grant: None,
                 holders: Err(PersistError::Missing(object.handle)),
+                new_copies: NodeList::new(),
                 stripe: None,
             })
             .collect();
@@ -193,8 +197,10 @@ impl State {
         }
         let (indexes, offers): (Vec<usize>, Vec<Offer>) = offers.into_iter().unzip();
         let offers: Arc<[Offer]> = offers.into();
-        let acknowledgements = self.replicate_objects(offers.clone()).await;
+        let mut acknowledgements = self.replicate_objects(offers.clone()).await;
         for (offset, index) in indexes.into_iter().enumerate() {
+            replicas[index].new_copies =
+                acknowledgements.new_copies.remove(&offset).unwrap_or_default();
             // The local copy is gone if reading it revealed corruption.
             if let Some(holders) = acknowledgements.get_holders(offset) {
                 replicas[index].holders = Ok(holders.clone());

@@ -2,6 +2,7 @@
 
 use super::collection::CONFIRMATION_LEASE;
 use super::grant::GrantV1;
+use super::replicas::Source;
 use super::{Grant, Offer};
 use crate::placement::exceeds_search_width;
 use crate::records::{Record, TableId};
@@ -284,7 +285,8 @@ impl State {
     /// that an earlier placement overrides takes two.
     ///
     /// The holders were asked for their copies at `confirmed_at`. A copy that one has collected
-    /// since is stored again, from `create_offer` of its offset in `records`.
+    /// since is stored again, from `create_offer` of its offset in `records`. Holders that must
+    /// confirm their copies again also read them, unless the offer lists them as new.
     pub async fn write_object_records(
         self: &Arc<Self>,
         mut records: Vec<(Hash, ObjectRecord)>,
@@ -337,18 +339,37 @@ impl State {
         mut records: BTreeMap<usize, (Hash, ObjectRecord)>,
         create_offer: impl Fn(usize) -> Offer,
     ) -> Result<(), Unavailable> {
-        let queries = records.values().map(|(hash, record)| {
-            (record.get_handle(*hash), record.placement.position, record.placement.holders.clone())
-        });
-        let mut confirmations =
-            self.confirm_replicas(&queries.collect::<Vec<_>>()).await.into_iter();
+        let mut queries = [Vec::new(), Vec::new()];
+        for (offset, (hash, record)) in &records {
+            let Placement { position, holders, .. } = &record.placement;
+            let new_nodes = match create_offer(*offset).source {
+                Source::NewCopies(nodes) => nodes,
+                _ => NodeList::new(),
+            };
+            let (new, old) = holders.iter().partition(|node| new_nodes.contains(node));
+            queries[0].push((record.get_handle(*hash), *position, new));
+            queries[1].push((record.get_handle(*hash), *position, old));
+        }
+        // Either call cancels a holder's collection.
+        let (new_copies, old_copies) = futures::join!(
+            self.query_copies(&queries[0], false),
+            self.confirm_replicas(&queries[1])
+        );
+        let mut counts = new_copies.iter().zip(&old_copies).map(|(new, old)| new.len() + old.len());
         records.retain(|_, (_, record)| {
-            confirmations.next().is_none_or(|nodes| nodes.len() < record.placement.holders.len())
+            counts.next().is_none_or(|count| count < record.placement.holders.len())
         });
         if records.is_empty() {
             return Ok(());
         }
-        let offers = records.keys().copied().map(create_offer).collect();
+        // A copy that was new may be gone, so its holder needs a source too.
+        let offers = records.iter().map(|(offset, (_, record))| match create_offer(*offset) {
+            Offer { handle, position, source: Source::NewCopies(_) } => {
+                Offer::from_nodes(handle, position, record.placement.holders.clone())
+            }
+            offer => offer,
+        });
+        let offers = offers.collect();
         let acknowledgements = self.replicate_objects(offers).await;
         // A record without holders makes the client's retry send the bytes again.
         let mut lost_records = Vec::new();

@@ -1,7 +1,7 @@
 //! Places synced copies of objects on other nodes, and accepts theirs.
 
 use crate::TransferMeter;
-use crate::messages::{ReplicaOffer, ReplicaSource, StoreReplicas};
+use crate::messages::{ReplicaOffer, ReplicaSource, StoreReplicas, StoredReplicas};
 use crate::placement::SegmentCache;
 use crate::quorum::{Acknowledgements, QuorumWrite, split_by_size};
 use crate::state::{CallFailure, State, log_storage_error};
@@ -9,6 +9,7 @@ use crate::transfer::estimate_length;
 use futures::{FutureExt, StreamExt, stream};
 use hashfold_model::{Handle, Hash, Location, Map, NodeIndex, NodeList, Object, Position, Set};
 use hashfold_store::is_large_blob;
+use parking_lot::Mutex;
 use smallvec::smallvec;
 use std::sync::Arc;
 
@@ -35,7 +36,7 @@ pub enum Source {
     LocalStore,
     /// Nodes that have the object.
     Nodes(NodeList),
-    /// Nodes that have just hashed and synced the object, and need not read it again.
+    /// Nodes that have hashed and synced a new copy for this operation, and need not read it again.
     NewCopies(NodeList),
 }
 
@@ -136,8 +137,19 @@ impl State {
         }
         let items = offers.iter().map(|offer| (offer.position, offer.estimate_size_bytes()));
         let write = QuorumWrite::new(self.create_router(), items, false);
-        let send = |node, indexes| self.send_offers(node, offers.clone(), indexes).map(Result::ok);
-        write.run(self, send).await
+        let new_copies = &Mutex::new(Map::<usize, NodeList>::default());
+        let send = |node, indexes: Arc<[u32]>| {
+            self.deliver_offers(node, offers.clone(), indexes.clone()).map(move |reply| {
+                let StoredReplicas { rejected_offsets, new_offsets } = reply.ok()?;
+                for index in new_offsets.iter().filter_map(|offset| indexes.get(*offset as usize)) {
+                    new_copies.lock().entry(*index as usize).or_default().push(node);
+                }
+                Some(rejected_offsets)
+            })
+        };
+        let mut acknowledgements = write.run(self, send).await;
+        acknowledgements.new_copies = std::mem::take(&mut new_copies.lock());
+        acknowledgements
     }
 
     /// Returns the offsets into `indexes` that `node` did not store.
@@ -147,6 +159,15 @@ impl State {
         offers: Arc<[Offer]>,
         indexes: Arc<[u32]>,
     ) -> Result<Vec<u32>, CallFailure> {
+        self.deliver_offers(node, offers, indexes).await.map(|reply| reply.rejected_offsets)
+    }
+
+    async fn deliver_offers(
+        self: &Arc<Self>,
+        node: NodeIndex,
+        offers: Arc<[Offer]>,
+        indexes: Arc<[u32]>,
+    ) -> Result<StoredReplicas, CallFailure> {
         let selected = indexes.iter().map(|index| &offers[*index as usize]);
         if node == self.local_index {
             let offers = selected.map(|offer| {
@@ -190,8 +211,8 @@ impl State {
         self.query_copies(objects, true).await
     }
 
-    /// Without `reads_copies`, a damaged copy may count. That must not justify an acknowledgement
-    /// or a drop.
+    /// Without `reads_copies`, a damaged copy may count. That must not justify a drop, or the
+    /// acknowledgement of any copy but those of [`Source::NewCopies`].
     pub async fn query_copies(
         self: &Arc<Self>,
         objects: &[(Handle, Position, NodeList)],
@@ -226,7 +247,7 @@ impl State {
         let mut replies = stream::iter(calls).buffer_unordered(CONCURRENT_CONFIRMATION_COUNT);
         let mut confirmed_nodes = vec![NodeList::new(); objects.len()];
         while let Some((node, indexes, reply)) = replies.next().await {
-            let Some(rejected_offsets) = reply else { continue };
+            let Some(StoredReplicas { rejected_offsets, .. }) = reply else { continue };
             let rejected_offsets = Set::from_iter(rejected_offsets);
             for (offset, index) in (0..).zip(indexes) {
                 if !rejected_offsets.contains(&offset) {
@@ -237,8 +258,10 @@ impl State {
         confirmed_nodes
     }
 
-    /// Returns the offsets of the offers for which this node has no synced copy afterwards.
-    async fn store_replicas(self: &Arc<Self>, offers: Vec<VerifiedOffer>) -> Option<Vec<u32>> {
+    async fn store_replicas(
+        self: &Arc<Self>,
+        offers: Vec<VerifiedOffer>,
+    ) -> Option<StoredReplicas> {
         let _write = self.begin_write().await?;
         self.collector.cancel_marks(offers.iter().filter_map(VerifiedOffer::get_hash)).await;
         let mut rejected_offsets = Vec::new();
@@ -252,6 +275,7 @@ impl State {
         });
         let mut has_misplaced_copy = false;
         let mut fallback_sources = Map::default();
+        let (mut pending_replicas, mut new_offsets) = (Map::default(), Vec::new());
         for (offset, offer) in (0..).zip(offers) {
             let (hash, position) = match &offer {
                 VerifiedOffer::Object(object, position) => (object.handle().hash, *position),
@@ -269,10 +293,22 @@ impl State {
             }
             self.retired_parts.replicas.lock().remove(&hash);
             has_misplaced_copy |= !*is_holder.get(position);
+            let handle = match &offer {
+                VerifiedOffer::Object(object, _) => Some(object.handle()),
+                VerifiedOffer::Location(location, _) => Some(location.handle),
+                VerifiedOffer::Index(..) | VerifiedOffer::Invalid => None,
+            };
+            let is_new_blob =
+                handle.as_ref().is_some_and(is_large_blob) && !self.store.is_durable(&hash);
+            new_offsets.extend(is_new_blob.then_some(offset));
             match offer {
                 VerifiedOffer::Object(object, _) => objects.push((object, position)),
                 VerifiedOffer::Location(location, _) => {
                     if !location.holders.is_empty() {
+                        if is_new_blob {
+                            pending_replicas
+                                .insert(offset, self.store.expect_replica(hash, position));
+                        }
                         pins.push(self.store.pin(hash));
                         match self.store.find_handle(&hash) {
                             Some(_) => _ = fallback_sources.insert(hash, location),
@@ -294,6 +330,9 @@ impl State {
                 return Ok(Vec::new());
             }
             self.fetch_objects(downloads, &TransferMeter::default()).await;
+            promotions.retain(|(offset, ..)| {
+                !pending_replicas.get(offset).is_some_and(|r| r.is_written())
+            });
             let objects = promotions.iter().map(|(_, hash, position)| (*hash, *position));
             let mut absent_hashes = self.store.promote_objects(objects.clone().collect()).await?;
             // These had a local copy, which turned out to be damaged.
@@ -315,7 +354,8 @@ impl State {
         let absent_hashes: Set<Hash> = log_storage_error(absent_hashes)?.into_iter().collect();
         let absent = promotions.iter().filter(|(_, hash, _)| absent_hashes.contains(hash));
         rejected_offsets.extend(absent.map(|(offset, _, _)| *offset));
-        Some(rejected_offsets)
+        new_offsets.retain(|offset| !rejected_offsets.contains(offset));
+        Some(StoredReplicas { rejected_offsets, new_offsets })
     }
 }
 
@@ -323,7 +363,7 @@ pub async fn handle_store_replicas(
     state: Arc<State>,
     _sender: NodeIndex,
     request: StoreReplicas,
-) -> Option<Vec<u32>> {
+) -> Option<StoredReplicas> {
     let inline_lengths = request.replicas.iter().map(|offer| match &offer.source {
         ReplicaSource::Inline(bytes) => bytes.len() as u64,
         ReplicaSource::Nodes(_) | ReplicaSource::Index => 0,

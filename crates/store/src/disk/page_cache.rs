@@ -54,9 +54,13 @@ pub fn read_directly(file: &File, offset: u64, length: usize) -> Option<Bytes> {
 /// write, which an ordinary write then classifies.
 pub fn write_directly(file: &File, offset: u64, bytes: &[u8]) -> usize {
     let length = bytes.len() - bytes.len() % ALIGNMENT_BYTES;
-    let mut buffer = Vec::<u8>::with_capacity(length + ALIGNMENT_BYTES);
-    let start = buffer.as_ptr().addr().wrapping_neg() % ALIGNMENT_BYTES;
-    buffer.resize(start, 0);
-    buffer.extend_from_slice(&bytes[..length]);
-    if rustix::io::pwrite(file, &buffer[start..], offset) == Ok(length) { length } else { 0 }
+    let (mut pages, mut buffer) = (&bytes[..length], Vec::<u8>::new());
+    if !pages.as_ptr().addr().is_multiple_of(ALIGNMENT_BYTES) {
+        buffer.reserve_exact(length + ALIGNMENT_BYTES);
+        let start = buffer.as_ptr().addr().wrapping_neg() % ALIGNMENT_BYTES;
+        buffer.resize(start, 0);
+        buffer.extend_from_slice(pages);
+        pages = &buffer[start..];
+    }
+    if rustix::io::pwrite(file, pages, offset) == Ok(length) { length } else { 0 }
 }

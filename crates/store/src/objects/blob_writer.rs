@@ -3,7 +3,7 @@
 
 use super::chunks::{check_hash, is_large_blob};
 use super::download_buffer::DownloadBuffer;
-use super::{CHUNK_BYTES, ChunkHashes, MemoryValue, ObjectStore, Retention};
+use super::{CHUNK_BYTES, ChunkHashes, MemoryValue, ObjectStore, PendingReplica, Retention};
 use crate::disk::{ReserveAccess, TemporaryFile, run_commit};
 use crate::{Error, Result};
 use bytes::Bytes;
@@ -11,11 +11,13 @@ use hashfold_model::chunks::{combine_hashes, hash_subtree};
 use hashfold_model::{Handle, Hash, Kind, Object};
 use hashfold_transport::watch;
 use parking_lot::Mutex;
-use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::{Arc, Weak, atomic::Ordering::SeqCst};
 
 /// Keeps offsets far from overflow: 1 PiB.
 const MAX_CHUNK_COUNT: u64 = 1 << 30;
+/// The next holder of a replica may read it from this one, a few chunks behind.
+const RECENT_CHUNK_COUNT: usize = 16;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 struct ChunkState {
@@ -46,6 +48,9 @@ struct Shared {
     kept_blob: Option<Hash>,
     expected: Option<ChunkHashes>,
     bypasses_page_cache: bool,
+    replica: Option<Weak<PendingReplica>>,
+    /// The latest chunks of a `replica`, with their indexes.
+    recent_chunks: Mutex<VecDeque<(u64, Bytes)>>,
     chunks: watch::Sender<BTreeMap<u64, ChunkState>>,
     phase: Mutex<Phase>,
 }
@@ -61,10 +66,13 @@ impl BlobWriter {
         bypasses_page_cache: bool,
     ) -> Result<Self> {
         let shared = &store.shared;
-        // A pin shows that a step is about to read the blob.
+        let replica = expected.as_ref().and_then(|h| shared.find_pending_replica(&h.handle().hash));
+        // Any other pin shows that a step is about to read the blob.
         let awaited = expected.as_ref().filter(|hashes| {
             let blob = hashes.handle();
-            is_large_blob(&blob) && shared.lifetimes.table.read().is_pinned(&blob.hash)
+            replica.is_none()
+                && is_large_blob(&blob)
+                && shared.lifetimes.table.read().is_pinned(&blob.hash)
         });
         let destination = match awaited.and_then(|hashes| DownloadBuffer::reserve(store, hashes)) {
             Some(buffer) => Destination::Memory(buffer),
@@ -78,7 +86,9 @@ impl BlobWriter {
             destination,
             kept_blob,
             expected,
-            bypasses_page_cache,
+            bypasses_page_cache: bypasses_page_cache || replica.is_some(),
+            replica,
+            recent_chunks: Mutex::default(),
             chunks,
             phase,
         })))
@@ -137,6 +147,13 @@ impl BlobWriter {
                 false => file.write_at(index * CHUNK_BYTES, &bytes),
             }
         })?;
+        if self.0.replica.is_some() {
+            let mut chunks = self.0.recent_chunks.lock();
+            if chunks.len() == RECENT_CHUNK_COUNT {
+                chunks.pop_front();
+            }
+            chunks.push_back((index, bytes.clone()));
+        }
         if self.0.expected.is_none() {
             file.start_write_back(index * CHUNK_BYTES, bytes.len() as u64);
         }
@@ -171,11 +188,18 @@ impl BlobWriter {
         if let Some(bytes) = self.0.kept_blob.and_then(find_kept_chunk) {
             return Ok(Some(bytes));
         }
-        let bytes = file.read_range(index * CHUNK_BYTES, chunk.length as usize)?;
+        if let Some((_, bytes)) = self.0.recent_chunks.lock().iter().find(|(i, _)| *i == index) {
+            return Ok(Some(bytes.clone()));
+        }
+        let (offset, length) = (index * CHUNK_BYTES, chunk.length as usize);
+        let bytes = match self.0.bypasses_page_cache {
+            true => file.read_range_directly(offset, length)?,
+            false => file.read_range(offset, length)?.into(),
+        };
         if self.compute_chunk_hash(index, &bytes).ok() != Some(chunk.hash) {
             return Err(Error::corrupt(file.name(), format!("chunk {index} has a different hash")));
         }
-        Ok(Some(bytes.into()))
+        Ok(Some(bytes))
     }
 
     /// Checks that no chunk is missing, and returns the blob's size and its chunks' hashes.
@@ -200,7 +224,8 @@ impl BlobWriter {
         Ok((size, hashes))
     }
 
-    /// Stores the blob, if its hash is `expected` or none is given. A durable blob is synced.
+    /// Stores the blob, if its hash is `expected` or none is given. A durable blob is synced. So
+    /// is one that has been a [`PendingReplica`] since the writer's creation.
     pub async fn finish(&self, expected: Option<Hash>, retention: Retention) -> Result<Handle> {
         let (size, hashes) = self.seal_chunks()?;
         let (writer, store) = (self.clone(), &self.0.store);
@@ -222,8 +247,13 @@ impl BlobWriter {
         let handle = Handle { kind: Kind::Blob, size, hash: combine_hashes(&hashes) };
         check_hash(expected.unwrap_or(handle.hash), handle.hash)?;
         let hashes = ChunkHashes::new(handle, hashes.into())?;
+        let replica = self.0.replica.as_ref().filter(|_| retention == Retention::Cached);
+        let replica = replica.and_then(Weak::upgrade);
+        let retention = replica.as_ref().map_or(retention, |r| Retention::Durable(r.position));
         let install = move || writer.install_file(&hashes, retention);
-        run_commit(&*store.shared.disk, &store.shared.tasks, install).await.map(|()| handle)
+        run_commit(&*store.shared.disk, &store.shared.tasks, install).await?;
+        replica.inspect(|replica| replica.is_synced.store(true, SeqCst));
+        Ok(handle)
     }
 
     /// The whole blob, if it is in memory or has one chunk.

@@ -14,6 +14,7 @@ mod chunks;
 mod download_buffer;
 mod lifetimes;
 mod maintenance;
+mod pending_replica;
 mod priority;
 mod read;
 mod record;
@@ -28,6 +29,7 @@ mod write;
 pub use blob_writer::BlobWriter;
 pub use chunks::{CHUNK_BYTES, ChunkHashes, is_large_blob};
 pub use lifetimes::PinGuard;
+pub use pending_replica::PendingReplica;
 pub use read::{ChunkRead, ChunkTier};
 pub use reservation::CacheReservation;
 pub use shards::{Cell, Shard, ShardWriter};
@@ -146,6 +148,7 @@ struct Shared {
     spill_state: Mutex<spilling::SpillState>,
     spill_trigger: Arc<Notify>,
     spill_failed_at: Mutex<Option<tokio::time::Instant>>,
+    pending_replicas: pending_replica::PendingReplicas,
     commit_queue: Mutex<Vec<CommitRequest>>,
     /// Makes concurrent commits wait without occupying a thread each.
     commit_turn: tokio::sync::Mutex<()>,
@@ -183,6 +186,7 @@ impl ObjectStore {
             lifetimes: Arc::default(),
             spill_state: Mutex::default(),
             spill_trigger: Arc::default(),
+            pending_replicas: Mutex::default(),
             commit_queue: Mutex::default(),
             commit_turn: tokio::sync::Mutex::default(),
             eviction_floor_bytes: Mutex::default(),

@@ -2,6 +2,7 @@
 
 use super::chunks::is_large_blob;
 use super::lifetimes::Unwritten;
+use super::write::WriteMode;
 use super::{MemoryValue, ObjectStore, PinGuard, Retention, Shared};
 use crate::{Result, disk::ReserveAccess};
 use hashfold_model::Object;
@@ -209,7 +210,12 @@ impl Shared {
             let hash = &object.handle().hash;
             if is_large_blob(&object.handle()) {
                 if self.blobs.find_version(hash).is_none() {
-                    self.write_large_blob(object, Retention::Cached, ReserveAccess::None)?;
+                    self.write_large_blob(
+                        object,
+                        Retention::Cached,
+                        ReserveAccess::None,
+                        WriteMode::Buffered,
+                    )?;
                 }
             } else if self.cache_segments.find_extent(hash)?.is_none()
                 && self.durable_segments.find_extent(hash)?.is_none()

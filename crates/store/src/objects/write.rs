@@ -13,6 +13,13 @@ use tokio::sync::oneshot;
 /// Bounds the memory that promoting many small objects uses.
 const PROMOTION_BATCH_BYTES: u64 = 16 << 20;
 
+#[derive(Clone, Copy)]
+pub(super) enum WriteMode {
+    Buffered,
+    /// For a blob that stays in memory. A second copy in the page cache would cost more than the write.
+    Direct,
+}
+
 pub struct CommitRequest {
     objects: Vec<(Object, Position)>,
     reply: oneshot::Sender<Result<()>>,
@@ -33,6 +40,7 @@ impl ObjectStore {
                     &blob,
                     Retention::Durable(position),
                     ReserveAccess::None,
+                    WriteMode::Buffered,
                 )
             };
             run_commit(&*shared.disk, &shared.tasks, write).await?;
@@ -66,7 +74,12 @@ impl ObjectStore {
         }
         let (shared, retention) = (self.shared.clone(), Retention::Durable(position));
         let write = move || match is_large_blob(&object.handle()) {
-            true => shared.write_large_blob(&object, retention, ReserveAccess::Half),
+            true => shared.write_large_blob(
+                &object,
+                retention,
+                ReserveAccess::Half,
+                WriteMode::Buffered,
+            ),
             false => {
                 let objects = [(object, retention)];
                 shared.append_new_objects(&shared.durable_segments, objects, ReserveAccess::Half)
@@ -92,7 +105,14 @@ impl ObjectStore {
                     }
                     self.shared.find_in_memory(&hash)
                 }
-                Some(object) => Some(object),
+                Some(blob) => {
+                    let (retention, access) = (Retention::Durable(position), ReserveAccess::None);
+                    let write = move || {
+                        store.shared.write_large_blob(&blob, retention, access, WriteMode::Direct)
+                    };
+                    run_commit(&*self.shared.disk, &self.shared.tasks, write).await?;
+                    continue;
+                }
                 None => self.shared.tasks.run_blocking(move || store.read_object(&hash)).await?,
             };
             let Some(object) = object else {
@@ -183,6 +203,7 @@ impl Shared {
         blob: &Object,
         retention: Retention,
         access: ReserveAccess,
+        mode: WriteMode,
     ) -> Result<()> {
         // A blob that does not fit is refused before it has taken the remaining space.
         self.retry_if_full(blob.handle().size, access, || Ok(()))?;
@@ -191,7 +212,10 @@ impl Shared {
         // A running write counts twice as it proceeds, so one long write would refuse others.
         for index in 0..hashes.chunk_count() {
             let chunk = blob.get_chunk(index);
-            let write = || temporary.file.write_at(index * CHUNK_BYTES, &chunk);
+            let write = || match mode {
+                WriteMode::Buffered => temporary.file.write_at(index * CHUNK_BYTES, &chunk),
+                WriteMode::Direct => temporary.file.write_directly(index * CHUNK_BYTES, &chunk),
+            };
             self.retry_if_full(chunk.len() as u64, access, write)?;
         }
         self.blobs.install_file(&temporary, &hashes, retention)?;
