@@ -4,7 +4,7 @@
 //! costs more than most steps that produce one, so it is written only when memory runs short, or
 //! when it is unpinned and the node has gone quiet. One that nobody wants to keep is never written.
 
-use hashfold_model::{Hash, Map, Object};
+use hashfold_model::{Hash, Map, Object, Set};
 use parking_lot::RwLock;
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
@@ -102,8 +102,15 @@ impl LifetimeTable {
 
     /// Unwritten objects of about `size_bytes` in all: unpinned ones, and with `includes_pinned` then
     /// pinned ones. The oldest come first, since in depth-first order they are needed last.
-    pub fn list_unwritten(&self, size_bytes: u64, includes_pinned: bool) -> Vec<Unwritten> {
-        let entries = self.entries.values().filter(|entry| includes_pinned || entry.pin_count == 0);
+    pub fn list_unwritten(
+        &self,
+        size_bytes: u64,
+        includes_pinned: bool,
+        excluded_hashes: &Set<Hash>,
+    ) -> Vec<Unwritten> {
+        let entries = self.entries.iter().filter(|(hash, _)| !excluded_hashes.contains(hash));
+        let entries =
+            entries.map(|(_, entry)| entry).filter(|entry| includes_pinned || entry.pin_count == 0);
         let mut candidates: Vec<_> =
             entries.filter_map(|entry| Some((entry, entry.unwritten.as_ref()?))).collect();
         candidates.sort_unstable_by_key(|(entry, (_, serial))| (entry.pin_count > 0, *serial));

@@ -145,6 +145,8 @@ struct Shared {
     /// The total size of the blobs that have a [`CacheReservation`].
     reserved_bytes: AtomicU64,
     lifetimes: Arc<Lifetimes>,
+    /// Shared while unwritten objects are written, and exclusive while they are removed.
+    spill_lock: parking_lot::RwLock<()>,
     spill_state: Mutex<spilling::SpillState>,
     spill_trigger: Arc<Notify>,
     spill_failed_at: Mutex<Option<tokio::time::Instant>>,
@@ -184,6 +186,7 @@ impl ObjectStore {
             download_bytes: AtomicU64::new(0),
             reserved_bytes: AtomicU64::new(0),
             lifetimes: Arc::default(),
+            spill_lock: Default::default(),
             spill_state: Mutex::default(),
             spill_trigger: Arc::default(),
             pending_replicas: Mutex::default(),

@@ -5,7 +5,8 @@ use super::lifetimes::Unwritten;
 use super::write::WriteMode;
 use super::{MemoryValue, ObjectStore, PinGuard, Retention, Shared};
 use crate::{Result, disk::ReserveAccess};
-use hashfold_model::Object;
+use hashfold_model::{Hash, Object, Set};
+use parking_lot::MutexGuard;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use tokio::time::Instant;
@@ -17,13 +18,14 @@ const MAX_BATCH_BYTES: u64 = 32 << 20;
 /// frees large values often has a small result.
 const SMALL_OBJECT_BYTES: u64 = 64 << 10;
 
-/// Its lock is held while unwritten objects are written or removed.
 #[derive(Default)]
 pub struct SpillState {
     /// The insertion count at the last check for quiet.
     insertion_count: u64,
     /// Since the node was last quiet.
     written_bytes: u64,
+    /// The objects that threads are writing.
+    claimed_hashes: Set<Hash>,
 }
 
 impl ObjectStore {
@@ -104,8 +106,9 @@ impl Shared {
         }
         if self.is_cache_failing() {
             // Only the background task retries.
-            let _spilling = self.spill_state.lock();
-            let objects = self.lifetimes.table.read().list_unwritten(u64::MAX, false);
+            let _spilling = self.spill_lock.write();
+            let objects =
+                self.lifetimes.table.read().list_unwritten(u64::MAX, false, &Set::default());
             self.forget_unpinned_objects(objects, true);
         } else if let Err(error) = self.spill_objects(blocking_bytes) {
             tracing::debug!(%error, "cached objects were not written to disk");
@@ -116,17 +119,25 @@ impl Shared {
         self.spill_objects(self.get_spill_thresholds().0)
     }
 
-    /// Writes batches until at most `limit_bytes` are unwritten.
+    /// Writes batches until at most `limit_bytes` are unwritten. Concurrent callers write different
+    /// batches.
     fn spill_objects(&self, limit_bytes: u64) -> Result<()> {
         let batch_bytes = (self.options.memory_cache_bytes / 4).clamp(1, MAX_BATCH_BYTES);
         loop {
+            let spilling = self.spill_lock.read();
             let mut state = self.spill_state.lock();
             let table = self.lifetimes.table.read();
             if table.unwritten_bytes() <= limit_bytes || self.shutdown.is_requested() {
                 return Ok(());
             }
-            let mut objects = table.list_unwritten(batch_bytes, true);
+            let mut objects = table.list_unwritten(batch_bytes, true, &state.claimed_hashes);
             drop(table);
+            if objects.is_empty() {
+                // Waits for the threads that have claimed the rest.
+                drop((state, spilling));
+                drop(self.spill_lock.write());
+                continue;
+            }
             // Once this burst has filled the disk cache, a dead value would only evict another.
             if state.written_bytes > self.options.disk_cache_bytes {
                 let dead = objects.extract_if(.., |unwritten| unwritten.is_dead).collect();
@@ -136,14 +147,14 @@ impl Shared {
                 tracing::trace!(target: "mechanism", "spill");
             }
             state.written_bytes += objects.iter().map(|u| u.object.get_length()).sum::<u64>();
-            self.write_objects(objects, false)?;
-            parking_lot::MutexGuard::unlock_fair(state);
+            self.write_objects(state, objects, false)?;
         }
     }
 
     /// Writes the unpinned objects, unless another was inserted since the last call.
     pub(super) fn write_if_quiet(&self) -> Result<()> {
         loop {
+            let _spilling = self.spill_lock.read();
             let mut state = self.spill_state.lock();
             let table = self.lifetimes.table.read();
             let insertion_count = table.insertion_count();
@@ -152,17 +163,26 @@ impl Shared {
                 return Ok(());
             }
             state.written_bytes = 0;
-            let objects = table.list_unwritten(MAX_BATCH_BYTES, false);
+            let objects = table.list_unwritten(MAX_BATCH_BYTES, false, &state.claimed_hashes);
             drop(table);
             if objects.is_empty() || self.shutdown.is_requested() {
                 return Ok(());
             }
-            self.write_objects(objects, true)?;
+            self.write_objects(state, objects, true)?;
         }
     }
 
-    /// With `stays_in_memory`, the objects move to the memory cache.
-    fn write_objects(&self, objects: Vec<Unwritten>, stays_in_memory: bool) -> Result<()> {
+    /// Claims `objects`, and writes them without the lock of `state`. With `stays_in_memory`, they move
+    /// to the memory cache.
+    fn write_objects(
+        &self,
+        mut state: MutexGuard<'_, SpillState>,
+        objects: Vec<Unwritten>,
+        stays_in_memory: bool,
+    ) -> Result<()> {
+        let hashes = Vec::from_iter(objects.iter().map(|listed| listed.object.handle().hash));
+        state.claimed_hashes.extend(&hashes);
+        drop(state);
         let result = self.write_cached_objects(objects.iter().map(|unwritten| &unwritten.object));
         if result.is_ok() {
             self.forget_objects(objects, stays_in_memory);
@@ -170,6 +190,9 @@ impl Shared {
             *self.spill_failed_at.lock() = Some(Instant::now());
             self.forget_unpinned_objects(objects, true);
         }
+        let mut state = self.spill_state.lock();
+        hashes.iter().for_each(|hash| _ = state.claimed_hashes.remove(hash));
+        drop(state);
         self.request_maintenance();
         result.and_then(|()| self.evict_if_due())
     }

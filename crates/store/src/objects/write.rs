@@ -171,7 +171,7 @@ impl ObjectStore {
     /// space is reclaimed, in the background.
     pub fn remove_copies(&self, hashes: &[Hash]) -> Result<()> {
         let shared = &self.shared;
-        let _spilling = shared.spill_state.lock();
+        let _spilling = shared.spill_lock.write();
         for hash in hashes {
             self.find_handle(hash).inspect(|handle| shared.remove_from_memory(handle));
             shared.lifetimes.table.write().remove_object(hash);
