@@ -346,7 +346,7 @@ impl State {
                 Source::NewCopies(nodes) => nodes,
                 _ => NodeList::new(),
             };
-            let (new, old) = holders.iter().partition(|node| new_nodes.contains(node));
+            let (new, old) = holders.iter().copied().partition(|node| new_nodes.contains(node));
             queries[0].push((record.get_handle(*hash), *position, new));
             queries[1].push((record.get_handle(*hash), *position, old));
         }

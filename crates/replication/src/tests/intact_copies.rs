@@ -2,8 +2,8 @@
 
 use super::cluster::*;
 use crate::records::TableId;
-use crate::{Grant, GrantState};
-use hashfold_model::{MemberRole, NodeIndex, Object};
+use crate::{Grant, GrantState, WriteBarrier};
+use hashfold_model::{ClusterView, MemberRole, NodeIndex, NodeList, Object};
 use hashfold_store::Disk;
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
@@ -198,4 +198,58 @@ async fn the_third_copy_on_a_substitute_for_a_full_holder_is_not_misplaced() {
     cluster
         .wait_until("the copy has moved", |cluster| cluster.is_object_placed(&placed_blob))
         .await;
+}
+
+/// Persists `blob` from node 0. The grant follows `interfere`, after the first confirmation's lease.
+async fn persist_slowly(cluster: &TestCluster, blob: &Object, interfere: impl FnOnce()) {
+    let _pin = cluster.get_node(0).store.insert_pinned(blob.clone());
+    let may_grant = async {
+        sleep(Duration::from_millis(1500)).await;
+        interfere();
+        true
+    };
+    let (grant, locations) = (Grant::for_root(TENANT, 0), vec![create_location(blob, &[0])]);
+    let replication = cluster.get_replication(0);
+    let results =
+        replication.persist_objects_if(grant, locations, may_grant, WriteBarrier::Immediate);
+    assert_eq!(results.await, [Ok(())]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_new_copies_of_a_result_are_not_read() {
+    let (mut cluster, blob) = (TestCluster::start(5), create_blob(0, 40 << 20));
+    persist_slowly(&cluster, &blob, || {}).await;
+    let read_bytes: u64 = cluster.nodes.iter().map(|node| node.disk.get_read_bytes()).sum();
+    assert!(read_bytes < blob.handle().size / 2, "read_bytes = {read_bytes}");
+    assert_eq!(count_intact_copies(&cluster, &blob), 3);
+    let holders = cluster.list_object_holders(&blob.handle().hash);
+    for node in holders {
+        cluster.crash_node(node);
+        cluster.restart_node(node);
+    }
+    assert_eq!(count_intact_copies(&cluster, &blob), 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_copy_that_is_collected_before_the_grant_is_stored_again() {
+    let (cluster, blob) = (TestCluster::start(5), create_blob(0, 3 << 20));
+    let (hash, mut holders) = (blob.handle().hash, NodeList::new());
+    let remove_copies = || {
+        holders = cluster.list_object_holders(&hash);
+        for node in holders.iter().filter(|node| **node != 0) {
+            cluster.get_node(*node).store.remove_objects(&[hash]).unwrap();
+        }
+    };
+    persist_slowly(&cluster, &blob, remove_copies).await;
+    assert_eq!((holders.len(), cluster.list_object_holders(&hash)), (3, holders));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_earlier_copy_is_read_at_the_second_confirmation_too() {
+    let (cluster, blob) = (TestCluster::start(5), create_blob(0, 3 << 20));
+    let position = ClusterView::find_owned_position(0, blob.handle().hash.get_prefix());
+    let holder = cluster.list_expected_holders(position)[2];
+    cluster.get_node(holder).store.insert_durable(vec![(blob.clone(), position)]).await.unwrap();
+    persist_slowly(&cluster, &blob, || damage_copy(&cluster, holder)).await;
+    assert_eq!(count_intact_copies(&cluster, &blob), 3);
 }

@@ -55,6 +55,7 @@ struct State {
     failing_sync_count: u32,
     ignores_syncs: bool,
     remaining_operation_count: Option<u64>,
+    read_bytes: u64,
 }
 
 fn create_error(name: &str, message: &str) -> Error {
@@ -126,6 +127,7 @@ impl SimulatedDisk {
             failing_sync_count: 0,
             ignores_syncs: false,
             remaining_operation_count: None,
+            read_bytes: 0,
         })))
     }
 
@@ -200,6 +202,10 @@ impl SimulatedDisk {
 
     pub fn get_used_bytes(&self) -> u64 {
         self.0.lock().get_used_bytes()
+    }
+
+    pub fn get_read_bytes(&self) -> u64 {
+        self.0.lock().read_bytes
     }
 
     pub fn set_sync_latency(&self, latency: Duration) {
@@ -308,7 +314,8 @@ impl DiskFile for SimulatedFile {
     }
 
     fn read_at(&self, offset: u64, length: usize, buffer: &mut Vec<u8>) -> Result<()> {
-        let _state = self.lock_disk()?;
+        let mut state = self.lock_disk()?;
+        state.read_bytes += length as u64;
         let contents = self.inode.lock();
         let tail = contents.current.get(offset as usize..).unwrap_or_default();
         buffer.clear();

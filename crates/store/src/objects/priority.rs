@@ -21,7 +21,7 @@ impl ObjectStore {
         let max_bytes = MAX_BATCH_BYTES.min(segments.segment_bytes);
         let (mut objects, mut size_bytes, mut visited) = (Vec::new(), 0, Set::default());
         // A concurrent removal must not be undone.
-        let _spilling = shared.spill_state.lock();
+        let _spilling = shared.spill_lock.write();
         for hash in hashes.iter().filter(|hash| visited.insert(**hash)) {
             if self
                 .find_handle(hash)
