@@ -330,6 +330,7 @@ impl State {
                 return Ok(Vec::new());
             }
             self.fetch_objects(downloads, &TransferMeter::default()).await;
+            pending_replicas.values().try_for_each(|replica| replica.check_storage())?;
             promotions.retain(|(offset, ..)| {
                 !pending_replicas.get(offset).is_some_and(|r| r.is_written())
             });

@@ -12,7 +12,7 @@ use hashfold_model::{Handle, Hash, Kind, Object};
 use hashfold_transport::watch;
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::{Arc, Weak, atomic::Ordering::SeqCst};
+use std::sync::{Arc, Weak};
 
 /// Keeps offsets far from overflow: 1 PiB.
 const MAX_CHUNK_COUNT: u64 = 1 << 30;
@@ -59,6 +59,13 @@ struct Shared {
 #[derive(Clone)]
 pub struct BlobWriter(Arc<Shared>);
 
+fn report_error<T>(replica: &Option<Weak<PendingReplica>>, result: Result<T>) -> Result<T> {
+    if let (Some(replica), Err(error)) = (replica.as_ref().and_then(Weak::upgrade), &result) {
+        _ = replica.result.set(Err(error.clone()));
+    }
+    result
+}
+
 impl BlobWriter {
     pub(super) fn create(
         store: &ObjectStore,
@@ -67,6 +74,11 @@ impl BlobWriter {
     ) -> Result<Self> {
         let shared = &store.shared;
         let replica = expected.as_ref().and_then(|h| shared.find_pending_replica(&h.handle().hash));
+        if let Some(hashes) = expected.as_ref().filter(|_| replica.is_some()) {
+            // A replica that does not fit is refused before it has taken the remaining space.
+            let result = shared.retry_if_full(hashes.handle().size, ReserveAccess::None, || Ok(()));
+            report_error(&replica, result)?;
+        }
         // Any other pin shows that a step is about to read the blob.
         let awaited = expected.as_ref().filter(|hashes| {
             let blob = hashes.handle();
@@ -76,7 +88,9 @@ impl BlobWriter {
         });
         let destination = match awaited.and_then(|hashes| DownloadBuffer::reserve(store, hashes)) {
             Some(buffer) => Destination::Memory(buffer),
-            None => Destination::File(shared.blobs.create_temporary_file()?),
+            None => {
+                Destination::File(report_error(&replica, shared.blobs.create_temporary_file())?)
+            }
         };
         let fits_cache = |blob: &Handle| shared.fits_memory_cache(blob);
         let kept_blob = awaited.map(ChunkHashes::handle).filter(fits_cache).map(|blob| blob.hash);
@@ -131,7 +145,9 @@ impl BlobWriter {
         if !state.is_written {
             match &self.0.destination {
                 Destination::Memory(buffer) => buffer.write_chunk(index, &bytes),
-                Destination::File(temporary) => self.write_to_file(temporary, index, bytes)?,
+                Destination::File(temporary) => {
+                    report_error(&self.0.replica, self.write_to_file(temporary, index, bytes))?
+                }
             }
             let state = ChunkState { is_written: true, ..state };
             self.0.chunks.send_modify(|chunks| _ = chunks.insert(index, state));
@@ -251,9 +267,9 @@ impl BlobWriter {
         let replica = replica.and_then(Weak::upgrade);
         let retention = replica.as_ref().map_or(retention, |r| Retention::Durable(r.position));
         let install = move || writer.install_file(&hashes, retention);
-        run_commit(&*store.shared.disk, &store.shared.tasks, install).await?;
-        replica.inspect(|replica| replica.is_synced.store(true, SeqCst));
-        Ok(handle)
+        let result = run_commit(&*store.shared.disk, &store.shared.tasks, install).await;
+        replica.inspect(|replica| _ = replica.result.set(result.clone()));
+        result.map(|()| handle)
     }
 
     /// The whole blob, if it is in memory or has one chunk.

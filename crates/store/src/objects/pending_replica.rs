@@ -4,10 +4,10 @@
 //! hashed once, and is never read back.
 
 use super::{ObjectStore, Shared};
+use crate::Result;
 use hashfold_model::{Hash, Map, Position};
 use parking_lot::Mutex;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 
 pub(super) type PendingReplicas = Mutex<Map<Hash, Weak<PendingReplica>>>;
 
@@ -15,14 +15,15 @@ pub struct PendingReplica {
     store: ObjectStore,
     hash: Hash,
     pub(super) position: Position,
-    pub(super) is_synced: AtomicBool,
+    /// The writer's first storage error, or its success.
+    pub(super) result: OnceLock<Result<()>>,
 }
 
 impl ObjectStore {
     /// While the result exists, a writer that starts for the blob `hash` stores a durable copy.
     pub fn expect_replica(&self, hash: Hash, position: Position) -> Arc<PendingReplica> {
         let replica =
-            PendingReplica { store: self.clone(), hash, position, is_synced: false.into() };
+            PendingReplica { store: self.clone(), hash, position, result: OnceLock::new() };
         let replica = Arc::new(replica);
         self.shared.pending_replicas.lock().entry(hash).or_insert_with(|| Arc::downgrade(&replica));
         replica
@@ -39,7 +40,13 @@ impl PendingReplica {
     /// Whether a writer has verified, written and synced the copy for this very caller. Any other
     /// copy must be read before it counts (I8).
     pub fn is_written(&self) -> bool {
-        self.is_synced.load(SeqCst) && self.store.has_replica(&self.hash, self.position)
+        matches!(self.result.get(), Some(Ok(())))
+            && self.store.has_replica(&self.hash, self.position)
+    }
+
+    /// Fails if this node's disk, and not the download's source, is why the copy is missing.
+    pub fn check_storage(&self) -> Result<()> {
+        self.result.get().cloned().unwrap_or(Ok(()))
     }
 }
 
