@@ -20,8 +20,8 @@ segment is at most half of the reserve, and a compaction or a merge of a table s
 
 ## Test
 
-`no_kind_of_object_write_uses_the_reserve` in `crates/store/tests/full_disks.rs`, `a_spilled_result_does_not_use_the_reserve` in the
-sandbox, and the simulation's scenario `full-disks`.
+`no_kind_of_object_write_uses_the_reserve` and `a_spill_file_leaves_the_reserve_and_ends_with_its_owner_or_a_crash` in
+`crates/store/tests/full_disks.rs`, and the simulation's scenario `full-disks`.
 
 ## Cost
 

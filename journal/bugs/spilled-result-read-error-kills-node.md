@@ -19,7 +19,8 @@ lost and is computed again. Any other `SIGBUS` goes to the previous handler.
 
 ## Test
 
-`an_unreadable_spilled_result_fails_its_verification_and_not_the_process` in `crates/sandbox/src/standard_output.rs`.
+[A result is no longer mapped](../writing-results.md), so a read error is no signal. `a_fault_at_any_disk_operation_is_an_abort` in
+`crates/sandbox/tests/spilling.rs` injects one.
 
 ## Cost
 

@@ -20,8 +20,8 @@ that the value is computed again.
 
 ## Test
 
-`a_mapped_blob_that_has_no_file_of_its_own_is_verified_at_every_read` in `crates/store/tests/full_disks.rs`, and
-`a_large_spilled_result_is_marked_for_verification` in the sandbox.
+[A result is no longer mapped](../writing-results.md). The tests are now `a_spill_file_becomes_a_blob_without_a_copy_and_is_verified_at_every_read`
+in `crates/store/tests/full_disks.rs`, and `a_fault_at_any_disk_operation_is_an_abort` in `crates/sandbox/tests/spilling.rs`.
 
 ## Cost
 

@@ -205,3 +205,25 @@ fn a_result_beyond_the_memory_cache_is_collected_in_a_file() {
     });
     assert_eq!(constrained["result"], ample["result"]);
 }
+
+#[test]
+fn a_directory_beyond_the_memory_is_stored_and_an_aborted_one_leaves_no_file() {
+    let [constrained, ample] = [&MEMORY[..], &[]].map(|variables| {
+        let (cluster, mut graph) = (start_cluster("1", variables), GraphText::new());
+        graph.add_step("bytes", "generate 200000000 1", &[]);
+        for (name, file_count) in [("large", 20), ("small", 400), ("aborted", 21)] {
+            let command = format!("allocate 500000000 split {file_count}");
+            graph.add_step(name, &command, &["bytes"]).set_key("result", "directory");
+        }
+        graph.set_key("limits", serde_json::json!({"output_bytes": 150_000_000}));
+        graph.write_file(&cluster.workspace, "graph.jsonl");
+        let output = cluster.run_command(&["run", "graph.jsonl"]).expect_status(1);
+        assert!(get_text(&output.find_record("aborted"), "error").contains("output_bytes"));
+        wait_until("the store to have no temporary file", || {
+            let mut entries = cluster.get_node(0).data_directory.join("store").read_dir().unwrap();
+            entries.all(|entry| entry.unwrap().path().extension() != Some("tmp".as_ref()))
+        });
+        ["large", "small"].map(|name| get_text(&output.find_record(name), "result").to_owned())
+    });
+    assert_eq!(constrained, ample);
+}
