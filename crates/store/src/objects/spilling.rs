@@ -183,7 +183,8 @@ impl Shared {
         let hashes = Vec::from_iter(objects.iter().map(|listed| listed.object.handle().hash));
         state.claimed_hashes.extend(&hashes);
         drop(state);
-        let result = self.write_cached_objects(objects.iter().map(|unwritten| &unwritten.object));
+        let mode = if stays_in_memory { WriteMode::Direct } else { WriteMode::Buffered };
+        let result = self.write_cached_objects(objects.iter().map(|listed| &listed.object), mode);
         if result.is_ok() {
             self.forget_objects(objects, stays_in_memory);
         } else {
@@ -227,18 +228,17 @@ impl Shared {
         }
     }
 
-    fn write_cached_objects<'a>(&self, objects: impl Iterator<Item = &'a Object>) -> Result<()> {
+    fn write_cached_objects<'a>(
+        &self,
+        objects: impl Iterator<Item = &'a Object>,
+        mode: WriteMode,
+    ) -> Result<()> {
         let mut small_objects = Vec::new();
         for object in objects {
             let hash = &object.handle().hash;
             if is_large_blob(&object.handle()) {
                 if self.blobs.find_version(hash).is_none() {
-                    self.write_large_blob(
-                        object,
-                        Retention::Cached,
-                        ReserveAccess::None,
-                        WriteMode::Buffered,
-                    )?;
+                    self.write_large_blob(object, Retention::Cached, ReserveAccess::None, mode)?;
                 }
             } else if self.cache_segments.find_extent(hash)?.is_none()
                 && self.durable_segments.find_extent(hash)?.is_none()
