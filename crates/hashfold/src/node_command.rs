@@ -179,7 +179,7 @@ fn create_engine(configuration: &Configuration, instance_count: u32) -> Result<A
         disk_reserve_bytes: reserve_bytes,
         module_cache_bytes: configuration.memory.code_cache_bytes,
         spill: (!is_in_memory(&configuration.data_directory)).then(|| SpillOptions {
-            // The store would write a larger result to the disk at once anyway.
+            // The store would soon write a larger result to the disk anyway.
             threshold_bytes: (configuration.memory.cache_bytes / 2)
                 .min(configuration.memory.step_bytes / 4)
                 .max(MIN_SPILL_THRESHOLD_BYTES),
