@@ -82,5 +82,4 @@ Each was seen at most once, or found by reading.
 - Restoring killed directories of `e766293` once reported 513 lost segments, although every object was readable. A node once reported a lost disk after its file system was shut down under it.
 - Under continuous jobs, disks of 300 MiB used up their reserve, probably for step records.
 - The expiry of packs was not observed with advanced clocks, apparently because each jump deposes the leader.
-- In a function, a write to a new view of a library's index array is lost, by reading.
 - Eleven cases of `map_blocks` and `map_overlap` differ from Dask in their chunks.

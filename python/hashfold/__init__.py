@@ -35,6 +35,7 @@ from hashfold.errors import (
     UnsupportedOperationError,
 )
 from hashfold.estimates import Estimate
+from hashfold.functions.optional_imports import accept_missing_modules
 from hashfold.functions.packages import use_packages
 from hashfold.functions.procedures import WasmFunction
 from hashfold.graph import Graph, Node
@@ -90,6 +91,7 @@ __all__ = [
     "UnsupportedOperationError",
     "ValueChanges",
     "WasmFunction",
+    "accept_missing_modules",
     "attach_script",
     "build_graph",
     "compare_jobs",

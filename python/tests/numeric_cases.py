@@ -333,6 +333,8 @@ FUNCTIONS: dict[str, Callable[[Any], Any]] = {
     "sample": lambda x: sample_without_replacement(10**4, 5, random_state=0).sum(),
     "index in place": lambda x: scale_in_place(x.argsort()),
     "peaks in place": lambda x: scale_in_place(scipy.signal.find_peaks(x)[0]),
+    "dtype of an index": lambda x: (x * 1e10).astype(find_peak_bases(x)["left_bases"].dtype)[1],
+    "nonzero in place": lambda x: scale_in_place(np.nonzero(x.reshape(2, -1))[1]),
     "peak widths": lambda x: scipy.signal.peak_widths(x, scipy.signal.find_peaks(x)[0])[0].sum(),
     "index attribute": lambda x: (scipy.stats.binned_statistic(x, x).binnumber * 10**9).sum(),
     "neighbors": lambda x: scipy.spatial.KDTree(x[:, None]).query([[2.0]])[1][0] ** 5,
@@ -399,6 +401,5 @@ FAILING_FUNCTIONS: dict[str, Callable[[Any], Any]] = {
     "float32": lambda x: assign_to_indexes(x, np.full(9, 3e9, np.float32)),
     "long double": lambda x: assign_to_indexes(x, np.full(9, 3e9, np.longdouble)),
     "complex": lambda x: assign_to_indexes(x, np.full(9, 3e9, complex)),
-    "dtype of an index": lambda x: (x * 1e10).astype(find_peak_bases(x)["left_bases"].dtype)[1],
     "offsets in place": add_offsets_in_place,
 }

@@ -3,11 +3,11 @@
 The tests of Python functions install the runtime in `XDG_DATA_HOME` if it is absent.
 """
 
-import contextlib
 import dataclasses
 import enum
 import functools
 import importlib
+import importlib.util
 import numbers
 import os
 import pickle
@@ -27,13 +27,16 @@ import numpy as np
 import pytest
 import scipy.ndimage
 import scipy.signal
+import scipy.sparse
+import scipy.spatial
 import scipy.special
 import xarray as xr
 from hashfold.arrays.array import LazyArray
 from hashfold.arrays.expressions import rechunking
+from hashfold.functions import optional_imports, packages, runtime
 from numeric_cases import COUNT, FAILING_FUNCTIONS, FUNCTIONS
 from scipy.stats import linregress
-from sklearn.cluster import DBSCAN
+from sklearn.cluster import DBSCAN, AgglomerativeClustering, KMeans
 from support import REPOSITORY, count_executions, create_dataset, write_and_open
 
 pytestmark = [
@@ -1142,19 +1145,64 @@ def test_only_the_numba_copy_of_a_function_checks_integers(series: xr.DataArray)
         apply_to_series(lambda _: compute_square(2) + wrapper(2**40), series)
 
 
+NUMBA_MODULE = """
+import numba, numpy as np
+from numba import njit as compile_function
+
+@numba.njit
+def square(value): return value * value
+@compile_function(cache=False)
+def increment(value): return value + 1
+@numba.njit
+def negate(value): return -value
+@numba.njit
+def take_absolute(value): return abs(value)
+@numba.njit
+def sum_list(value): return sum([value, value])
+@numba.njit
+def compute_power(exponent): return pow(2, exponent)
+@numba.njit
+def scale_item(value):
+    items = [value]
+    items[0] *= value
+    return items[0]
+@numba.vectorize(["float64(int64)"])
+def square_elements(value): return value * value
+def square_by_closure(value):
+    return numba.njit(lambda: value * value)()
+"""
+# By function, an argument for which Python's integers differ from Numba's.
+NUMBA_CALLS = dict.fromkeys(["square", "scale_item", "square_elements", "square_by_closure"], 2**40)
+NUMBA_CALLS |= {"increment": 2**63 - 1, "negate": -(2**63), "take_absolute": -(2**63)}
+NUMBA_CALLS |= {"sum_list": 2**62, "compute_power": -1}
+
+
 @needs_runtime
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="packages have no integer checks")
+@pytest.mark.parametrize("name", NUMBA_CALLS)
 def test_numba_function_of_a_package_has_no_unbounded_integers(
-    series: xr.DataArray, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+    series: xr.DataArray, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, name: str
 ) -> None:
-    source = "import numba\n@numba.njit\ndef compute_square(value):\n    return value * value\n"
-    (tmp_path / "squarelib.py").write_text(source)
+    (tmp_path / "squarelib.py").write_text(NUMBA_MODULE)
     monkeypatch.setattr(sys, "path", [*sys.path])
+    monkeypatch.delitem(sys.modules, "squarelib", raising=False)
     hashfold.use_packages(tmp_path / "squarelib.py")
-    compute_square = importlib.import_module("squarelib").compute_square
-    expected = compute_square(2**40) % 1000
-    with contextlib.suppress(hashfold.StepFailedError):
-        assert apply_to_series(lambda _: compute_square(2**40) % 1000, series) == expected
+    function = getattr(importlib.import_module("squarelib"), name)
+    assert apply_to_series(lambda _: function(3), series) == function(3)
+    argument = NUMBA_CALLS[name]
+    with pytest.raises(hashfold.StepFailedError, match=r"overflow|negative exponent"):
+        apply_to_series(lambda _: function(argument) % 1000, series)
+
+
+@needs_runtime
+def test_numba_function_that_a_step_compiles_has_no_unbounded_integers(
+    series: xr.DataArray,
+) -> None:
+    def compute_square(value: Any) -> Any:
+        return numba.njit(lambda x: x * x)(value) % 1000
+
+    assert apply_to_series(lambda _: compute_square(50), series) == 500
+    with pytest.raises(hashfold.StepFailedError, match="overflow of a 64-bit integer"):
+        apply_to_series(lambda _: compute_square(2**40), series)
 
 
 @needs_runtime
@@ -1172,11 +1220,192 @@ def test_numba_function_raises_a_sign_to_a_negative_exponent(series: xr.DataArra
         assert apply_to_series(lambda _, sign=sign: function(sign), series) == expected
 
 
-@needs_runtime
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the model holds the array too")
-def test_index_array_that_a_model_returns_has_64_bits(series: xr.DataArray) -> None:
-    def measure_label_size(values: Any) -> int:
-        model = DBSCAN()
-        return np.iinfo(model.fit_predict(values[:6, None]).dtype).bits
+POINTS = np.arange(12.0).reshape(6, 2)
+INDEX_SOURCES: dict[str, Callable[[], Any]] = {
+    "returned labels": lambda: ((model := DBSCAN()).fit_predict(POINTS), model),
+    "held labels": lambda: ((model := AgglomerativeClustering().fit(POINTS)).labels_, model),
+    "returned int32": lambda: ((model := KMeans(2, random_state=0)).fit_predict(POINTS), model),
+    "new int32": lambda: (KMeans(2, random_state=0).fit(POINTS).predict(POINTS), None),
+    "tree": lambda: ((tree := scipy.spatial.cKDTree(POINTS)).indices, tree),
+    "sparse": lambda: ((matrix := scipy.sparse.csr_matrix(POINTS)).indices, matrix),
+    "dictionary": lambda: (
+        (found := scipy.signal.find_peaks([0, 2, 0], prominence=1)[1])["left_bases"],
+        found,
+    ),
+}
 
-    assert apply_to_series(measure_label_size, series) == 64
+
+@needs_runtime
+@pytest.mark.parametrize("name", INDEX_SOURCES)
+def test_index_array_of_a_library_has_the_width_of_the_client(
+    series: xr.DataArray, name: str
+) -> None:
+    create_indexes = INDEX_SOURCES[name]
+
+    def measure_widths(_: Any) -> int:
+        indexes, _holder = create_indexes()
+        widths = [np.iinfo(indexes.dtype).bits // 8, indexes.itemsize, indexes[0].nbytes]
+        widths += [len(indexes[:1].tobytes()), len(bytes(indexes[:1].copy()))]
+        widths += [np.iinfo(type(indexes[0])).bits // 8, np.result_type(indexes).itemsize]
+        widths += [memoryview(indexes).itemsize, len(indexes[:1].view("u1"))]
+        return int("".join(map(str, widths)))
+
+    assert apply_to_series(measure_widths, series) == measure_widths(None)
+
+
+@needs_runtime
+def test_write_reaches_the_index_array_that_a_library_holds(series: xr.DataArray) -> None:
+    def get_labels(model: Any) -> Any:
+        return model.labels_, None
+
+    def write_labels(_: Any) -> Any:
+        (model := DBSCAN()).fit_predict(POINTS)[0] = 1
+        model.labels_.reshape(2, 3)[0, 1] = 20
+        get_labels(model)[0][2] = 300
+        return model.labels_[:3].sum()
+
+    assert apply_to_series(write_labels, series) == write_labels(None) == 321
+
+
+def import_source(directory: Path, name: str, source: str) -> Any:
+    """Call it with the fixture `isolate_packages`."""
+    (directory / f"{name}.py").write_text(source)
+    hashfold.use_packages(directory / f"{name}.py")
+    return importlib.import_module(name)
+
+
+@pytest.fixture
+def isolate_packages(monkeypatch: pytest.MonkeyPatch) -> Iterator[None]:
+    monkeypatch.setattr(sys, "path", [*sys.path])
+    monkeypatch.setattr(optional_imports, "_accepted_names", set())
+    monkeypatch.setattr(packages, "_used_packages", used_packages := dict[str, Any]())
+    yield
+    for name in used_packages:
+        sys.modules.pop(name, None)
+
+
+# Each defines `probe`, which returns whether MODULE could be imported.
+OPTIONAL_IMPORTS = {
+    **{
+        f"except {errors}": f"try:\n import MODULE\n FOUND = True\nexcept {errors}:\n"
+        " FOUND = False\ndef probe(_): return FOUND"
+        for errors in ("ImportError", "(KeyError, ModuleNotFoundError)", "Exception", "")
+    },
+    "module or None": "try: import MODULE as found\nexcept ImportError: found = None\n"
+    "def probe(_): return found is not None",
+    "find_spec": "from importlib.util import find_spec as find\n"
+    "FLAGS = {'found': find('MODULE') is not None}\ndef probe(_): return FLAGS['found']",
+    "suppress": "import contextlib\ndef probe(_):\n with contextlib.suppress(ImportError):\n"
+    "  import MODULE\n  return True\n return False",
+    "computed name": "import importlib\ndef load(name):\n"
+    " try: return importlib.import_module(name)\n"
+    " except ImportError: return None\ndef probe(_): return bool(load('MODULE'))",
+    "caller catches": "def load():\n import MODULE\n return True\n"
+    "def probe(_):\n try: return load()\n except ImportError: return False",
+    "decorator catches": "def catch(function):\n def call():\n  try: return function()\n"
+    "  except ImportError: return False\n return call\n"
+    "@catch\ndef load():\n import MODULE\n return True\ndef probe(_): return load()",
+}
+
+
+@needs_runtime
+@pytest.mark.usefixtures("isolate_packages")
+@pytest.mark.parametrize("name", OPTIONAL_IMPORTS)
+def test_optional_import_of_a_client_module_is_refused_until_it_is_accepted(
+    series: xr.DataArray, tmp_path: Path, name: str
+) -> None:
+    source = OPTIONAL_IMPORTS[name].replace("MODULE", "google_crc32c")
+    probe = import_source(tmp_path, "optionlib", source).probe
+    assert probe(None)
+    with pytest.raises(hashfold.UnsupportedOperationError, match=r"_modules\('google_crc32c'\)"):
+        apply_to_series(probe, series)
+    hashfold.accept_missing_modules("google_crc32c")
+    assert apply_to_series(probe, series) == 0
+
+
+@needs_runtime
+@pytest.mark.usefixtures("isolate_packages")
+@pytest.mark.parametrize("name", OPTIONAL_IMPORTS)
+def test_unmounted_module_enters_no_hash(
+    cluster: hashfold.Client, series: xr.DataArray, tmp_path: Path, name: str
+) -> None:
+    def list_computations() -> list[str]:
+        sys.modules.pop("optionlib", None)
+        source = OPTIONAL_IMPORTS[name].replace("MODULE", "fastlib")
+        assert apply_to_series(import_source(tmp_path, "optionlib", source).probe, series) == 0
+        assert cluster.last_job is not None
+        return sorted(item.computation for item in cluster.last_job.get_results().values())
+
+    expected = list_computations()
+    (directory := tmp_path / "installed").mkdir()
+    (directory / "fastlib.py").touch()
+    sys.path.append(str(directory))
+    hashfold.accept_missing_modules("fastlib")
+    try:
+        assert list_computations() == expected
+    finally:
+        sys.modules.pop("fastlib", None)
+
+
+@needs_runtime
+@pytest.mark.usefixtures("isolate_packages")
+@pytest.mark.parametrize(
+    ("statement", "module_name"),
+    [
+        ("import google_crc32c", "google_crc32c"),
+        ("import fcntl", "fcntl"),
+        ("from numba import stencil", "numba.stencil"),
+    ],
+)
+def test_optional_import_of_a_package_covers_its_imports(
+    series: xr.DataArray, tmp_path: Path, statement: str, module_name: str
+) -> None:
+    import_source(tmp_path, "middlelib", statement)
+    source = OPTIONAL_IMPORTS["except ImportError"].replace("MODULE", "middlelib")
+    probe = import_source(tmp_path, "optionlib", source).probe
+    with pytest.raises(
+        hashfold.UnsupportedOperationError, match=rf"'{module_name}' \(in middlelib"
+    ):
+        apply_to_series(probe, series)
+
+
+@needs_runtime
+@pytest.mark.usefixtures("isolate_packages")
+def test_optional_import_mounts_a_used_package(series: xr.DataArray, tmp_path: Path) -> None:
+    import_source(tmp_path, "middlelib", "")
+    source = OPTIONAL_IMPORTS["computed name"].replace("MODULE", "middlelib")
+    assert apply_to_series(import_source(tmp_path, "optionlib", source).probe, series) == 1
+
+
+@needs_runtime
+@pytest.mark.usefixtures("isolate_packages")
+def test_import_that_cannot_change_a_result_is_not_refused(
+    series: xr.DataArray, tmp_path: Path
+) -> None:
+    source = OPTIONAL_IMPORTS["suppress"].replace("MODULE", "google_crc32c")
+    source += "\ndef scale(values):\n if values is None: import google_crc32c\n return 2"
+    assert apply_to_series(import_source(tmp_path, "optionlib", source).scale, series) == 2
+
+
+@needs_runtime
+@pytest.mark.usefixtures("isolate_packages")
+def test_probe_in_a_captured_function_is_refused(series: xr.DataArray) -> None:
+    with pytest.raises(hashfold.UnsupportedOperationError, match="'google_crc32c'"):
+        apply_to_series(lambda _: bool(importlib.util.find_spec("google_crc32c")), series)
+
+
+@needs_runtime
+@pytest.mark.usefixtures("isolate_packages")
+def test_unforeseen_optional_import_fails_the_step(series: xr.DataArray, tmp_path: Path) -> None:
+    source = OPTIONAL_IMPORTS["computed name"].replace("'MODULE'", "'google_crc32' + 'c'")
+    probe = import_source(tmp_path, "optionlib", source).probe
+    with pytest.raises(hashfold.StepFailedError, match=r"_modules\('google_crc32c'\)"):
+        apply_to_series(probe, series)
+    hashfold.accept_missing_modules("google_crc32c")
+    assert apply_to_series(probe, series) == 0
+
+
+@needs_runtime
+def test_runtime_has_its_listed_modules(series: xr.DataArray) -> None:
+    names = sorted(runtime.TOP_LEVEL_MODULES)
+    assert apply_to_series(lambda _: all(map(importlib.util.find_spec, names)), series) == 1

@@ -27,7 +27,7 @@ from numpy.lib.array_utils import byte_bounds
 
 from hashfold.arrays.array import LazyArray
 from hashfold.errors import UnsupportedOperationError
-from hashfold.functions import integer_checks, objects, optional_state, package_state, packages
+from hashfold.functions import objects, optional_imports, optional_state, package_state, packages
 from hashfold.functions.runtime import ABSENT_MODULES, LIBRARY_NAMES
 from hashfold.functions.sources import CaptureError, read_source
 
@@ -193,6 +193,8 @@ class Script(NamedTuple):
     text: str
     # The packages that it imports, for `packages.load_packages`.
     package_names: set[str]
+    # Of the functions that it defines, except this package's own.
+    sources: list[str]
 
 
 class ScriptWriter:
@@ -202,6 +204,7 @@ class ScriptWriter:
         self._mounts_installed = mounts_installed
         self.package_names: set[str] = set()
         self.statements: list[str] = []
+        self.sources: list[str] = []
         # The variable of each value that has one, and the value, which keeps its `id` in use.
         self._variables: dict[object, tuple[str, Any]] = {}
         # The names through which the current value was reached.
@@ -241,8 +244,10 @@ class ScriptWriter:
             member = getattr(member, part, None)
         if member is not value or not self._import_package(module_name):
             return None
-        # The C module of cftime has no substitute.
-        return f"import_module({module_name.removesuffix('._cftime')!r}).{name}"
+        # A substitute has no submodules.
+        if (package := module_name.partition(".")[0]) in packages.SUBSTITUTE_NAMES:
+            module_name = package
+        return f"import_module({module_name!r}).{name}"
 
     def find_variable(self, value: Any) -> str | None:
         return self._variables[id(value)][0] if id(value) in self._variables else None
@@ -261,18 +266,25 @@ class ScriptWriter:
         package = packages.find_package(cls.__module__, self._mounts_installed)
         return self._find_package_name(cls) if package in self.package_names else None
 
+    def _load_local_packages(self) -> list[packages.Package]:
+        mounted = packages.load_packages(self.package_names)
+        return [item for item in mounted if packages.is_local_package(item.name)]
+
     def restore_settings(self) -> None:
         """Copies the variables of local packages, and others' `OPTIONS`."""
-        local_names = {item.name for item in packages.load_packages(self.package_names)}
-        local_names = set(filter(packages.is_local_package, local_names))
+        local_packages = self._load_local_packages()
+        local_names = {item.name for item in local_packages}
+        fallbacks = package_state.find_fallbacks(local_packages)
+        modules = {x: y for x, y in [*sys.modules.items()] if x not in fallbacks.failed_modules}
         # An import may define subclasses or register plugins, so the order is this process's.
-        if names := tuple(name for name in [*sys.modules] if name.partition(".")[0] in local_names):
+        if names := tuple(name for name in modules if name.partition(".")[0] in local_names):
             self.statements.append(self.encode_call(self.encode_value(import_modules), names))
-        for module_name, module in sorted(sys.modules.items()):
+        for module_name, module in sorted(modules.items()):
             package = module_name.partition(".")[0]
             target = f"vars(import_module({module_name!r}))"
             members = getattr(module, "__dict__", {})
             if package in local_names:
+                members = fallbacks.replace_members(module_name, members)
                 if variables := self._describe_members(members, module_name, ()):
                     function = self.encode_value(apply_setting)
                     setting = self.encode_value((dict, variables, True))
@@ -294,9 +306,7 @@ class ScriptWriter:
 
     def restore_stale_variables(self) -> None:
         """Copies local packages' variables that `restore_settings` leaves stale, or fails."""
-        local_packages = packages.load_packages(self.package_names)
-        local_packages = [item for item in local_packages if packages.is_local_package(item.name)]
-        if not local_packages:
+        if not (local_packages := self._load_local_packages()):
             return
         # Its script lacks the function, so one comparison serves all functions.
         settings = ScriptWriter(self._mounts_installed)
@@ -401,11 +411,7 @@ class ScriptWriter:
             self.statements.append(f"{target}.update({encoded_members})")
         return self._variables[key][0]
 
-    def _encode_function(self, function: FunctionType, is_numba: bool = False) -> str:
-        """A function that Numba wraps gets a separate copy, which checks its integers."""
-        key = (id(function), "numba") if is_numba else id(function)
-        if key in self._variables:
-            return self._variables[key][0]
+    def _encode_function(self, function: FunctionType) -> str:
         source = read_source(function)
         module_name = function.__globals__.get("__name__", "")
         is_in_package = self._import_package(module_name)
@@ -437,12 +443,10 @@ class ScriptWriter:
         is_adapter = function.__globals__.get("__package__") == __package__
         if not is_adapter:
             self.used_names.update(source.attribute_names, source.outer_names, source.strings)
+            self.sources.append(source.text)
         compiler = "builtins.compile" if is_adapter else "compile"
-        text = integer_checks.add_integer_checks(source.text) if is_numba else source.text
-        if is_numba:
-            members |= {x: y for x, y in integer_checks.CHECK_FUNCTIONS.items() if x in text}
-        definition = f"define_function({text!r}, {file_name!r}, {compiler})"
-        variable = self.declare_variable(key, function, definition)
+        definition = f"define_function({source.text!r}, {file_name!r}, {compiler})"
+        variable = self.declare_variable(id(function), function, definition)
         if is_in_package:
             self.statements.append(
                 f"{variable}.__globals__.update(vars(import_module({module_name!r})))"
@@ -458,10 +462,6 @@ class ScriptWriter:
                 self.statements.append(f"{variable}.{field} = {self.encode_value(defaults)}")
         return variable
 
-    def _encode_numba_body(self, function: FunctionType) -> str:
-        name = find_library_name(function) or self._find_package_name(function)
-        return name or self._encode_function(function, is_numba=True)
-
     def encode_call(self, name: str, *arguments: Any) -> str:
         return f"{name}({', '.join(map(self.encode_value, arguments))})"
 
@@ -471,6 +471,7 @@ class ScriptWriter:
         Without `may_mount`, that includes a `value` that needs another installed package.
         """
         state = ([*self.statements], {**self._variables}, {*self.package_names}, [*self.path])
+        source_count = len(self.sources)
         members = {**self.pending_members}, [*self.active_members]
         with contextlib.suppress(CaptureError):
             expression = self.encode_value(value)
@@ -481,6 +482,7 @@ class ScriptWriter:
                 return expression
         self.statements[:], self._variables, self.package_names, self.path = state
         self.pending_members, self.active_members = members
+        del self.sources[source_count:]
         return None
 
     def _encode_array(self, array: Any) -> str:
@@ -598,9 +600,7 @@ class ScriptWriter:
         if kind is MethodType and getattr(value.__self__, value.__name__, None) == value:
             return f"{self.encode_value(value.__self__)}.{value.__name__}"
         if call := objects.describe_library_object(value):
-            expressions = list(map(self.encode_value, call[:-1]))
-            is_numba = kind.__module__.startswith("numba.")
-            expressions += [(self._encode_numba_body if is_numba else self.encode_value)(call[-1])]
+            expressions = list(map(self.encode_value, call))
             expression = f"{expressions[0]}({', '.join(expressions[1:])})"
             return self.find_variable(value) or self.declare_variable(id(value), value, expression)
         module_name = (value if isinstance(value, type) else kind).__module__
@@ -623,6 +623,9 @@ def capture_value(value: Any, name: str, checks_packages: bool = True) -> Script
         writer = ScriptWriter(mounts_installed)
         try:
             expression = writer.encode_value(value)
+            text, sources = writer.join_statements(expression), writer.sources
+            names = optional_imports.find_used_packages(text, sources, writer.package_names)
+            writer.package_names = names
             if writer.package_names:
                 writer.restore_settings()
                 if checks_packages:
@@ -635,7 +638,8 @@ def capture_value(value: Any, name: str, checks_packages: bool = True) -> Script
     else:
         raise UnsupportedOperationError(f"cannot capture {subject}: {reason}")
     writer.restore_shared_memory()
-    return Script(writer.join_statements(f"root = {expression}\n"), writer.package_names)
+    text = writer.join_statements(f"root = {expression}\n")
+    return Script(text, writer.package_names, writer.sources)
 
 
 def write_script(value: Any, name: str) -> str:

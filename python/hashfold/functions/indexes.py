@@ -9,7 +9,7 @@ import ast
 import builtins
 import functools
 import sys
-from types import BuiltinMethodType, CodeType
+from types import BuiltinMethodType, CodeType, SimpleNamespace
 from typing import Any
 
 import numpy as np
@@ -39,7 +39,16 @@ NUMPY_UFUNCS = {item for item in vars(np).values() if isinstance(item, np.ufunc)
 # No library adds so large an offset to an index, since no array of indexes has that length.
 MIN_WIDE_ADDEND = 2**30
 WIDENING_NAME, RESOLVER_NAME, GETATTR_NAME = "__widen_indexes__", "__resolve__", "__get_member__"
-ADAPTER_NAME = "__adapt_function__"
+ADAPTER_NAME, OWNER_NAME, ARGUMENT_NAME = "__adapt_function__", "__adapt_owner__", "__widen_copy__"
+# These attributes of an array, and these functions of one, show the size of its elements.
+WIDTH_ATTRIBUTES = {"byteswap", "data", "dtype", "dump", "dumps", "itemsize", "nbytes", "strides"}
+WIDTH_ATTRIBUTES |= {"tobytes", "tofile", "view"}
+WIDTH_BUILTINS = {"bytearray", "bytes", "isinstance", "memoryview", "type"}
+WIDTH_FUNCTIONS = {"adler32", "blake2b", "blake2s", "can_cast", "compress", "crc32", "dumps"}
+WIDTH_FUNCTIONS |= {"frombuffer", "iinfo", "md5", "result_type", "sha1", "sha256", "sha512"}
+WIDTH_FUNCTIONS |= {"update", "write"}
+# The index arrays of a sparse matrix, which are `int32` on the client too.
+SPARSE_ATTRIBUTES = {"col", "coords", "indices", "indptr", "offsets", "row"}
 DTYPE_LIBRARIES = ("numpy", "pandas", "scipy", "sklearn", "statsmodels", "xarray")
 # The keywords of these methods are the user's own labels, or parameters of the user's function.
 LABEL_METHODS = ("apply", "assign", "assign_attrs", "assign_coords", "map", "pipe", "sel")
@@ -97,6 +106,10 @@ def call_with_dtypes(name: str, function: Any, /, *arguments: Any, **options: An
     return function(*values, **options)
 
 
+def call_with_copies(function: Any, /, *arguments: Any, **options: Any) -> Any:
+    return function(*map(widen_copy, arguments), **options)
+
+
 def adapt_function(name: str, function: Any) -> Any:
     """Converts the arguments that depend on the platform, unless `function` is the user's.
 
@@ -104,35 +117,93 @@ def adapt_function(name: str, function: Any) -> Any:
     """
     if name in LIMIT_MODULES and getattr(function, "__module__", None) == LIMIT_MODULES[name]:
         return functools.partial(call_with_limits, function)
+    if name in WIDTH_FUNCTIONS:
+        if is_library_function(function):
+            function = functools.partial(call_with_dtypes, name, function)
+        elif not isinstance(function, BuiltinMethodType):
+            return function
+        return functools.partial(call_with_copies, function)
     if function is functools.partial or is_library_function(function):
         return functools.partial(call_with_dtypes, name, function)
     return function
 
 
 def get_member(owner: Any, name: str, /, *default: Any) -> Any:
-    return resolve_member(name, getattr(owner, name, *default))
+    return resolve_member(name, getattr(adapt_owner(name, owner), name, *default))
+
+
+def is_index_dtype(dtype: Any) -> bool:
+    return dtype.type is np.intp and isinstance(dtype, np.dtype)
+
+
+def view_as_int32(value: Any) -> Any:
+    if type(value) is tuple:
+        return tuple(map(view_as_int32, value))
+    return value.view(np.intc) if has_index_type(value) else value
+
+
+def adapt_owner(name: str, owner: Any) -> Any:
+    """An object whose attribute `name` is what that of `owner` is on the client.
+
+    An array keeps the index type while a library holds it, so its size must not show.
+    """
+    if name in SPARSE_ATTRIBUTES:
+        is_sparse = sys.modules["scipy.sparse"].issparse(owner) and hasattr(owner, name)
+        return (
+            SimpleNamespace(**{name: view_as_int32(getattr(owner, name))}) if is_sparse else owner
+        )
+    if name == "dtype" and isinstance(owner, ARRAY_TYPES):
+        return np.int64(0) if is_index_dtype(owner.dtype) else owner
+    return widen_copy(owner) if name in WIDTH_ATTRIBUTES else owner
+
+
+def widen_copy(value: Any) -> Any:
+    """For a use that only reads `value`. A write to the copy fails, since it would be lost."""
+    if not has_index_type(value):
+        return value
+    if isinstance(widened := value.astype(np.int64), np.ndarray):
+        widened.flags.writeable = False
+    return widened
 
 
 def widen_indexes(value: Any) -> Any:
     """`value` as on a 64-bit platform. The unsigned type is a library's deliberate `uint32`."""
     if isinstance(value, ARRAY_TYPES):
-        dtype = value.dtype
-        is_index = dtype.type is np.intp and isinstance(dtype, np.dtype)
-        return value.astype(np.int64) if is_index else value
+        return value.astype(np.int64) if is_index_dtype(value.dtype) else value
     return widen_tuple(value) if isinstance(value, tuple) else value
+
+
+def is_base_shared(array: Any, view_count: int) -> bool:
+    """Whether more than `view_count` views, of which `array` is one, refer to its memory."""
+    base, unshared = array.base, object()
+    return base is not None and sys.getrefcount(base) > sys.getrefcount(unshared) + view_count
 
 
 def widen_result(value: Any) -> Any:
     """An array with another reference keeps its type, since a write to a copy would be lost."""
     if type(value) is np.ndarray and value.dtype.type is np.intp:
         unshared = object()
-        if sys.getrefcount(value) > sys.getrefcount(unshared):
+        if sys.getrefcount(value) > sys.getrefcount(unshared) or is_base_shared(value, 1):
             return value
     return widen_indexes(value)
 
 
+def is_item_shared(items: tuple[Any, ...], index: int) -> bool:
+    """As in `widen_result`. The arrays of `numpy.nonzero` are views of one new array."""
+    item, unshared = items[index], object()
+    if not (type(item) is np.ndarray and item.dtype.type is np.intp):
+        return False
+    base_ids = [id(getattr(other, "base", None)) for other in items]
+    is_held = sys.getrefcount(item) > sys.getrefcount(unshared) + 1
+    return is_held or is_base_shared(item, base_ids.count(id(item.base)))
+
+
 def widen_tuple(value: tuple[Any, ...]) -> Any:
-    items = list(map(widen_indexes, value))
+    if not any(isinstance(item, (tuple, *ARRAY_TYPES)) for item in value):
+        return value
+    are_shared = [is_item_shared(value, index) for index in range(len(value))]
+    pairs = zip(value, are_shared, strict=True)
+    items = [item if is_shared else widen_indexes(item) for item, is_shared in pairs]
     if all(item is original for item, original in zip(items, value, strict=True)):
         return value
     result = tuple.__new__(type(value), items)
@@ -149,7 +220,7 @@ def create_call(function_name: str, *arguments: ast.expr) -> ast.Call:
 def may_need_conversion(node: ast.Call, name: str) -> bool:
     """Whether `adapt_function` could change an argument of this call of the function `name`."""
     keywords = [item.arg for item in node.keywords]
-    if name in LIMIT_MODULES or name == "full_like":
+    if name in LIMIT_MODULES or name in WIDTH_FUNCTIONS or name == "full_like":
         return True
     if (index := DTYPE_INDEXES.get(name.removesuffix("_like"))) is not None:
         # `None` stands for `**options`.
@@ -180,6 +251,12 @@ class IndexWidener(ast.NodeTransformer):
             return create_call(WIDENING_NAME, node)
         if node.func.id == "getattr":
             node.func.id = GETATTR_NAME
+        elif (
+            node.func.id in WIDTH_BUILTINS
+            and node.args
+            and not isinstance(node.args[0], ast.Starred)
+        ):
+            node.args[0] = create_call(ARGUMENT_NAME, node.args[0])
         return node
 
     def _convert_import(self, node: ast.ImportFrom) -> list[ast.stmt]:
@@ -214,6 +291,8 @@ class IndexWidener(ast.NodeTransformer):
             name = node.id if isinstance(node, ast.Name) else node.attr
             if name in PLATFORM_MEMBERS:
                 return create_call(RESOLVER_NAME, ast.Constant(name), node)
+            if isinstance(node, ast.Attribute) and name in WIDTH_ATTRIBUTES | SPARSE_ATTRIBUTES:
+                node.value = create_call(OWNER_NAME, ast.Constant(name), node.value)
         return node
 
 
@@ -379,6 +458,8 @@ def install_promotions() -> None:
             RESOLVER_NAME: resolve_member,
             ADAPTER_NAME: adapt_function,
             GETATTR_NAME: get_member,
+            OWNER_NAME: adapt_owner,
+            ARGUMENT_NAME: widen_copy,
         }
     )
     for name in ("__call__", "outer"):

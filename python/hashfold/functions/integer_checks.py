@@ -1,23 +1,38 @@
-"""Makes Python's unbounded integers fail in a Numba function where Numba's would wrap around."""
+"""Makes Python's unbounded integers fail in a Numba function where Numba's would wrap around.
+
+The substitute of Numba compiles each function again with these checks, wherever it was defined.
+This runs in the sandbox. Any edit changes users' hashes.
+"""
 
 import ast
+import builtins
+import copy
+import functools
+import linecache
+from collections.abc import Iterator
+from types import CodeType, FunctionType
 from typing import Any
 
+from hashfold.functions.indexes import IndexWidener
+
 CHECK_NAME, POWER_NAME = "__check_integer__", "__compute_power__"
-GROWING_OPERATORS = (ast.Add, ast.LShift, ast.Mult, ast.Pow, ast.Sub)
+GROWING_OPERATORS = (ast.Add, ast.FloorDiv, ast.LShift, ast.Mult, ast.Pow, ast.Sub)
 # The low 64 bits of their results depend only on those of their operands.
 MODULAR_OPERATORS = (ast.Add, ast.BitAnd, ast.BitOr, ast.BitXor, ast.LShift, ast.Mult, ast.Sub)
+# Their results are no larger than their arguments, or are no integers.
+BOUNDED_FUNCTIONS = ("enumerate", "float", "len", "max", "min", "prange", "range", "zip")
+# Local variables for the parts of an assignment's target, which must be evaluated only once.
+OWNER_NAME, KEY_NAME = "__owner__", "__key__"
 
 
 def check_integer(value: Any) -> Any:
-    """Runs in the sandbox."""
     if type(value) is int and not -(2**63) <= value < 2**63:
         raise OverflowError("overflow of a 64-bit integer in an interpreted Numba function")
     return value
 
 
 def compute_power(base: Any, exponent: Any, is_in_place: bool = False) -> Any:
-    """Runs in the sandbox. Python's power would be a float, and Numba's an integer."""
+    """Python's power would be a float, and Numba's an integer."""
     if isinstance(base, int) and isinstance(exponent, int) and exponent < 0:
         # 1 and -1 are their own reciprocals, so Numba's integer is exact.
         if abs(base) == 1:
@@ -32,9 +47,6 @@ def compute_power(base: Any, exponent: Any, is_in_place: bool = False) -> Any:
     return base**exponent
 
 
-CHECK_FUNCTIONS = {CHECK_NAME: check_integer, POWER_NAME: compute_power}
-
-
 def is_constant(node: ast.AST) -> bool:
     """Python evaluates such an expression before Numba sees it."""
     operands = (item for item in ast.walk(node) if isinstance(item, ast.expr))
@@ -42,16 +54,15 @@ def is_constant(node: ast.AST) -> bool:
 
 
 def may_overflow(operator: ast.operator, *operands: ast.expr) -> bool:
-    """Each check costs a call, so this excludes floats, and offsets such as `index + 1`."""
-    constants = [item.value for item in operands if isinstance(item, ast.Constant)]
-    is_sum = isinstance(operator, ast.Add | ast.Sub)
-    return isinstance(operator, GROWING_OPERATORS) and all(
-        isinstance(item, int) and not (is_sum and item < 2**32) for item in constants
-    )
+    """Each check costs a call, so this excludes floats."""
+    constants = (item.value for item in operands if isinstance(item, ast.Constant))
+    return isinstance(operator, GROWING_OPERATORS) and all(isinstance(x, int) for x in constants)
 
 
 def create_call(name: str, *arguments: ast.expr) -> ast.Call:
-    return ast.Call(ast.Name(name, ast.Load()), list(arguments), [])
+    call = ast.Call(ast.Name(name, ast.Load()), list(arguments), [])
+    # The line of a decorator identifies its function's code.
+    return ast.copy_location(call, arguments[0])
 
 
 def create_check(value: ast.expr) -> ast.Call:
@@ -77,6 +88,38 @@ def defer_checks(node: ast.BinOp) -> ast.expr:
     return node if ast.dump(unchecked) == ast.dump(node) else create_check(unchecked)
 
 
+def remove_index_checks(index: ast.expr) -> ast.expr:
+    """An index beyond 64 bits fails by itself, so `values[index + 1]` needs no check."""
+    match index:
+        case ast.Tuple(items):
+            index.elts = list(map(remove_index_checks, items))
+        case ast.Call(
+            ast.Name(name), [ast.BinOp(_, ast.Add() | ast.Sub(), ast.Constant()) as value]
+        ):
+            return value if name == CHECK_NAME else index
+    return index
+
+
+def check_assignment(node: ast.AugAssign) -> list[ast.stmt]:
+    statements: list[ast.stmt] = []
+
+    def store_value(name: str, value: ast.expr) -> ast.expr:
+        statements.append(ast.Assign([ast.Name(name, ast.Store())], value))
+        return ast.Name(name, ast.Load())
+
+    if not isinstance(target := node.target, ast.Name):
+        target.value = store_value(OWNER_NAME, target.value)
+    if isinstance(target, ast.Subscript):
+        target.slice = store_value(KEY_NAME, target.slice)
+    (current := copy.copy(target)).ctx = ast.Load()
+    if isinstance(node.op, ast.Pow):
+        power = create_call(POWER_NAME, current, node.value, ast.Constant(True))
+        statements.append(ast.Assign([target], create_check(power)))
+    else:
+        statements += [node, ast.Expr(create_check(current))]
+    return [ast.copy_location(statement, node) for statement in statements]
+
+
 class IntegerChecker(ast.NodeTransformer):
     def visit(self, node: ast.AST) -> Any:
         if isinstance(node, ast.pattern) or (isinstance(node, ast.expr) and is_constant(node)):
@@ -91,17 +134,58 @@ class IntegerChecker(ast.NodeTransformer):
                 return defer_checks(node)
             case ast.BinOp(left, ast.Pow(), right) if not isinstance(right, ast.Constant):
                 return create_check(create_call(POWER_NAME, left, right))
-            case ast.AugAssign(ast.Name(name) as target, ast.Pow(), value):
-                arguments = ast.Name(name, ast.Load()), value, ast.Constant(True)
-                power = create_check(create_call(POWER_NAME, *arguments))
-                return ast.copy_location(ast.Assign([target], power), node)
+            case ast.Call(ast.Name("pow") | ast.Attribute(ast.Name("operator"), "pow"), [_, _]):
+                return create_check(create_call(POWER_NAME, *node.args))
             case ast.BinOp(left, operator, right) if may_overflow(operator, left, right):
                 return create_check(node)
-            case ast.AugAssign(ast.Name(name), operator, value) if may_overflow(operator, value):
-                return [node, ast.Expr(create_check(ast.Name(name, ast.Load())))]
+            case ast.UnaryOp(ast.USub()):
+                return create_check(node)
+            case ast.Call(function) if getattr(function, "id", "") not in BOUNDED_FUNCTIONS:
+                return create_check(node)
+            case ast.AugAssign(_, operator, value) if may_overflow(operator, value):
+                return check_assignment(node)
+            case ast.Subscript():
+                node.slice = remove_index_checks(node.slice)
         return node
 
 
-def add_integer_checks(text: str) -> str:
-    """The definition `text`, whose globals must include `CHECK_FUNCTIONS`."""
-    return ast.unparse(IntegerChecker().visit(ast.parse(text)))
+def iterate_codes(code: CodeType) -> Iterator[CodeType]:
+    yield code
+    for constant in code.co_consts:
+        if isinstance(constant, CodeType):
+            yield from iterate_codes(constant)
+
+
+@functools.cache
+def parse_file(file_name: str) -> ast.Module:
+    return ast.parse("".join(linecache.getlines(file_name)))
+
+
+def compile_checked_code(code: CodeType) -> CodeType:
+    """Compiles the top-level statement that contains `code`, so that its scopes stay the same."""
+    statements = parse_file(code.co_filename).body
+    enclosing = [item for item in statements if (item.end_lineno or 0) >= code.co_firstlineno][:1]
+    tree = IntegerChecker().visit(ast.Module(copy.deepcopy(enclosing), []))
+    tree = IndexWidener().visit_tree(ast.fix_missing_locations(tree))
+    module = compile(ast.fix_missing_locations(tree), code.co_filename, "exec")
+    key = (code.co_qualname, code.co_firstlineno, code.co_freevars)
+    codes = [
+        x for x in iterate_codes(module) if (x.co_qualname, x.co_firstlineno, x.co_freevars) == key
+    ]
+    if len(codes) != 1:
+        raise TypeError(
+            f"the Numba function {code.co_qualname} is interpreted, which needs its source; define "
+            "it in a file, and on a line without another lambda"
+        )
+    return codes[0]
+
+
+def add_integer_checks(function: FunctionType) -> FunctionType:
+    """A copy of `function`, whose own callers keep Python's integers."""
+    vars(builtins).update({CHECK_NAME: check_integer, POWER_NAME: compute_power})
+    code = compile_checked_code(function.__code__)
+    checked = FunctionType(
+        code, function.__globals__, function.__name__, function.__defaults__, function.__closure__
+    )
+    checked.__kwdefaults__ = function.__kwdefaults__
+    return checked

@@ -4,9 +4,8 @@ Cython converts no buffer, so an omission here raises an error and gives no wron
 functions run in the sandbox. Any edit changes users' hashes.
 """
 
-import _imp
 import sys
-from types import ModuleType, SimpleNamespace
+from types import ModuleType
 from typing import Any
 
 import numpy as np
@@ -76,17 +75,29 @@ def wrap_distance_transform(original: Any) -> Any:
     )
 
 
-def wrap_initialization(original: Any) -> Any:
-    """scikit-learn is imported on demand. Its sampler allocates `dtype=int` for a `long` buffer."""
+def copy_numpy(**replacements: Any) -> ModuleType:
+    module = ModuleType(np.__name__)
+    vars(module).update(vars(np), **replacements)
+    return module
 
-    def initialize_module(module: ModuleType) -> Any:
-        result = original(module)
-        if module.__name__ == "sklearn.utils._random":
-            members = vars(np) | {"empty": lambda shape, dtype: np.empty(shape, np.intp)}
-            vars(module)["np"] = SimpleNamespace(**members)
-        return result
 
-    return initialize_module
+def wrap_module_loader(original: Any) -> Any:
+    """scikit-learn is imported on demand. Its `int32` becomes a type that no function widens."""
+    own_numpy = copy_numpy(int32=np.intc)
+
+    def load_module(spec: Any) -> Any:
+        module = original(spec)
+        members = vars(module) if spec.name.startswith("sklearn.") else {}
+        if spec.name == "sklearn.utils._random":
+            # Its sampler allocates `dtype=int` for a `long` buffer.
+            members["np"] = copy_numpy(empty=lambda shape, dtype: np.empty(shape, np.intp))
+        elif members.get("np") is np:
+            members["np"] = own_numpy
+        if members.get("int32") is np.intp:
+            members["int32"] = np.intc
+        return module
+
+    return load_module
 
 
 def install_narrowing() -> None:
@@ -101,4 +112,4 @@ def install_narrowing() -> None:
     for method in ("bf", "cdt", "edt"):
         name = f"distance_transform_{method}"
         wrap_attribute(sys.modules["scipy.ndimage"], name, wrap_distance_transform)
-    wrap_attribute(_imp, "exec_builtin", wrap_initialization)
+    wrap_attribute(sys.modules["_frozen_importlib"], "_load_unlocked", wrap_module_loader)

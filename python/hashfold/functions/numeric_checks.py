@@ -1,4 +1,4 @@
-"""Brings the modules that check NumPy's arithmetic into each step of a Python function.
+"""Brings the modules that check arithmetic and imports into each step of a Python function.
 
 Compiling them would take four times as long as a small step, so one step of the graph does that.
 """
@@ -9,7 +9,14 @@ from weakref import WeakKeyDictionary
 from hashfold.functions import runtime
 from hashfold.graph import Graph, Node
 
-MODULE_NAMES = ("wrapping", "indexes", "narrowing", "float_errors")
+MODULE_NAMES = (
+    "wrapping",
+    "indexes",
+    "narrowing",
+    "float_errors",
+    "integer_checks",
+    "import_checks",
+)
 # Every byte of these affects the hashes of users' steps.
 COMPILER_SCRIPT = f"""\
 import marshal, sys
@@ -51,6 +58,10 @@ def add_checks(graph: Graph) -> Node:
     return _compiler_nodes[graph]
 
 
-def write_checked_script(script: str) -> str:
-    """Calls the `root` that `script` defines."""
-    return f"{PROLOGUE}{script}root()\nraise_capture_error()\n"
+def write_checked_script(script: str, absent_names: list[str], directories: tuple[str, ...]) -> str:
+    """Calls the `root` that `script` defines. The other arguments are those of `ImportWatcher`."""
+    return (
+        f"{PROLOGUE}from hashfold.functions.import_checks import ImportWatcher\n"
+        f"import_watcher = ImportWatcher({absent_names!a}, {directories!a})\n"
+        f"{script}root()\nraise_capture_error()\nimport_watcher.check_imports()\n"
+    )

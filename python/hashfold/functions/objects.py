@@ -30,7 +30,6 @@ import pandas as pd
 import xarray as xr
 
 from hashfold.functions.sources import CaptureError
-from hashfold.functions.substitutes.numba import detect_overflow
 
 if TYPE_CHECKING:
     from hashfold.functions.capture import ScriptWriter
@@ -456,8 +455,6 @@ def describe_numba_function(value: Any) -> tuple[Any, ...] | None:
             f"{format_numba_type(item.return_type)}({', '.join(map(format_numba_type, item.args))})"
             for item in (() if value._can_compile else value.nopython_signatures)
         ]
-        if not (signatures or value.locals):
-            return (detect_overflow, value.py_func)
         local_types = {name: format_numba_type(item) for name, item in value.locals.items()}
         return (call_decorator, "jit", (signatures, local_types), value.py_func)
     if type(value).__name__ == "DUFunc":

@@ -5,10 +5,12 @@ their settings. Any variable that then differs from this process's would give th
 value, whatever its type.
 """
 
+import contextlib
 import contextvars
 import functools
 import hashlib
 import importlib
+import itertools
 import os
 import pickle
 import random
@@ -34,7 +36,7 @@ import numpy as np
 import pandas as pd
 import xarray as xr
 
-from hashfold.functions import import_environment, objects, packages
+from hashfold.functions import import_environment, objects, optional_imports, packages
 from hashfold.functions.sources import CaptureError
 
 IMPLICIT_NAMES = re.compile(
@@ -56,7 +58,7 @@ CHILD_SCRIPT = f"""\
 import pickle, sys
 sys.path, *arguments = pickle.load(sys.stdin.buffer)
 import {__name__} as package_state
-package_state.write_restored_digests(*arguments)
+package_state.write_imported_state(*arguments)
 """
 
 # A module's name, and then the `repr` of each attribute's name or dictionary's key.
@@ -230,29 +232,54 @@ class StateReader:
         return variables
 
 
-def write_restored_digests(script: str, module_names: list[str], output_path: str) -> None:
-    """Runs in the new process."""
+class ImportedState(NamedTuple):
+    """Of local packages in a new process."""
+
+    digests: dict[VariablePath, bytes]
+    # If some modules were hidden: by module and name, each variable's pickle, or `None`.
+    pickles: dict[str, dict[str, bytes | None]]
+
+
+def pickle_value(value: Any) -> bytes | None:
+    # A value's own `__reduce__` may raise any error.
+    with contextlib.suppress(Exception):
+        return pickle.dumps(value)
+    return None
+
+
+def write_imported_state(
+    script: str, module_names: list[str], hidden_names: tuple[str, ...], output_path: str
+) -> None:
+    """Runs in the new process. The top-level modules `hidden_names` cannot be imported."""
     package_names = {name.partition(".")[0] for name in module_names}
+    loaded_names = [name for name in sys.modules if name.partition(".")[0] in hidden_names]
+    sys.modules.update(dict.fromkeys([*hidden_names, *loaded_names]))  # type: ignore[arg-type]
     with import_environment.emulate_step(package_names):
         for name in module_names:
-            importlib.import_module(name)
+            with contextlib.suppress(*[ImportError] * bool(hidden_names)):
+                importlib.import_module(name)
     exec(script, {})
-    reader = StateReader(package_names)
-    digests = {path: item.digest for path, item in reader.read_variables(module_names).items()}
-    Path(output_path).write_bytes(pickle.dumps(digests))
+    module_names = [name for name in module_names if name in sys.modules]
+    variables = StateReader(package_names).read_variables(module_names)
+    pickles = {
+        module_name: {x: pickle_value(y) for x, y in [*vars(sys.modules[module_name]).items()]}
+        for module_name in (module_names if hidden_names else ())
+    }
+    state = ImportedState({path: item.digest for path, item in variables.items()}, pickles)
+    Path(output_path).write_bytes(pickle.dumps(state))
 
 
 @functools.lru_cache(8)
-def load_restored_digests(
-    script: str, module_names: tuple[str, ...], _sources: object
-) -> dict[VariablePath, bytes]:
+def load_imported_state(
+    script: str, module_names: tuple[str, ...], hidden_names: tuple[str, ...], _sources: object
+) -> ImportedState:
     """`_sources`, the packages' contents and paths, is part of the cache's key."""
     environment = {name: os.environ[name] for name in INHERITED_VARIABLES if name in os.environ}
     with tempfile.TemporaryDirectory() as directory:
         output_path = Path(directory, "digests")
         process = subprocess.run(
             [sys.executable, *["-O"] * sys.flags.optimize, "-B", "-c", CHILD_SCRIPT],
-            input=pickle.dumps((sys.path, script, module_names, str(output_path))),
+            input=pickle.dumps((sys.path, script, module_names, hidden_names, str(output_path))),
             env=environment,
             capture_output=True,
             check=False,
@@ -260,8 +287,8 @@ def load_restored_digests(
         if process.returncode != 0:
             reason = process.stderr.decode(errors="replace").strip().rpartition("\n")[2]
             raise CaptureError(f"importing {module_names[0]} in a new process failed: {reason}")
-        digests: dict[VariablePath, bytes] = pickle.loads(output_path.read_bytes())
-    return digests
+        state: ImportedState = pickle.loads(output_path.read_bytes())
+    return state
 
 
 def list_modules(local_packages: list[packages.Package]) -> tuple[str, ...]:
@@ -270,14 +297,65 @@ def list_modules(local_packages: list[packages.Package]) -> tuple[str, ...]:
 
 
 def import_packages(
-    script: str, local_packages: list[packages.Package], attempt_index: int = 0
-) -> dict[VariablePath, bytes]:
-    """The digests after an import and `script`. Each `attempt_index` has its own process."""
+    script: str,
+    local_packages: list[packages.Package],
+    attempt_index: int = 0,
+    hidden_names: tuple[str, ...] = (),
+) -> ImportedState:
+    """The state after an import and `script`. Each `attempt_index` has its own process."""
     module_names = list_modules(local_packages)
     paths = tuple(getattr(sys.modules[name], "__file__", None) for name in module_names)
-    return load_restored_digests(
-        script, module_names, (tuple(local_packages), paths, attempt_index)
+    sources = (tuple(local_packages), paths, attempt_index)
+    return load_imported_state(script, module_names, hidden_names, sources)
+
+
+class Fallbacks(NamedTuple):
+    """How local packages differ if they are imported without the accepted missing modules.
+
+    A step must not get a flag such as `HAS_BOTTLENECK` from this process.
+    """
+
+    failed_modules: set[str]
+    # The variables of modules that the import sets differently, and that are unchanged here.
+    paths: set[VariablePath]
+    pickles: dict[str, dict[str, bytes | None]]
+
+    def covers_variable(self, path: VariablePath) -> bool:
+        return path[0] in self.failed_modules or path[:2] in self.paths
+
+    def replace_members(self, module_name: str, members: dict[str, Any]) -> dict[str, Any]:
+        """`members`, as this process would have them without those modules."""
+        replaced = {}
+        for name in {**(pickles := self.pickles.get(module_name, {})), **members}:
+            if (module_name, repr(name)) in self.paths:
+                # Without a copy, the step keeps the value that its own import creates.
+                with contextlib.suppress(Exception):
+                    replaced[name] = pickle.loads(pickles.get(name) or b"")
+            elif name in members:
+                replaced[name] = members[name]
+        return replaced
+
+
+def list_differences(
+    first: dict[VariablePath, bytes], second: dict[VariablePath, bytes]
+) -> set[VariablePath]:
+    """The variables of modules in which any digest differs."""
+    return {path[:2] for path in first | second if first.get(path) != second.get(path)}
+
+
+def find_fallbacks(local_packages: list[packages.Package]) -> Fallbacks:
+    module_names, hidden_names = (
+        list_modules(local_packages),
+        optional_imports.list_hidden_modules(),
     )
+    if not (module_names and hidden_names):
+        return Fallbacks(set(), set(), {})
+    variables = StateReader(item.name for item in local_packages).read_variables(module_names)
+    current = {path: item.digest for path, item in variables.items()}
+    imported = import_packages("", local_packages).digests
+    reduced = import_packages("", local_packages, hidden_names=hidden_names)
+    paths = list_differences(imported, reduced.digests) - list_differences(imported, current)
+    return Fallbacks({*module_names} - reduced.pickles.keys(), paths, reduced.pickles)
 
 
 def find_stale_variables(
@@ -287,9 +365,10 @@ def find_stale_variables(
     if not (module_names := list_modules(local_packages)):
         return {}
     variables = StateReader(item.name for item in local_packages).read_variables(module_names)
-    digests = import_packages(script, local_packages)
+    digests = import_packages(script, local_packages).digests
+    fallbacks = find_fallbacks(local_packages)
     stale: dict[VariablePath, Variable | None] = {}
-    for path in variables | digests:
+    for path in itertools.filterfalse(fallbacks.covers_variable, variables | digests):
         variable = variables.get(path)
         is_stale = variable is None or variable.digest != digests.get(path)
         if is_stale and not any(path[:length] in stale for length in range(len(path))):
@@ -304,5 +383,5 @@ def select_unseeded_generators(
     paths = {key for key, item in stale.items() if item and isinstance(item.value, GENERATOR_TYPES)}
     if not paths:
         return paths
-    first, second = (import_packages("", local_packages, index) for index in range(2))
+    first, second = (import_packages("", local_packages, index).digests for index in range(2))
     return {path for path in paths if first.get(path) != second.get(path)}

@@ -8,7 +8,7 @@ from typing import Any, NoReturn
 
 from hashfold.arrays.expressions.calls import Invocation
 from hashfold.errors import InvalidInputError
-from hashfold.functions import guest, numeric_checks, packages, runtime
+from hashfold.functions import guest, numeric_checks, optional_imports, packages, runtime
 from hashfold.functions.capture import capture_value
 from hashfold.graph import Graph, Node, StrPath
 from hashfold.options import get_limits
@@ -31,7 +31,13 @@ class PythonFunction:
         script = capture_value(functools.partial(guest.run_invocation, function), name)
         self._packages = packages.load_packages(script.package_names)
         prologue = packages.PROLOGUE if self._packages else ""
-        self._script = numeric_checks.write_checked_script(prologue + script.text).encode()
+        absent_names, directories = optional_imports.check_optional_imports(
+            name, script.text, script.sources, self._packages
+        )
+        text = numeric_checks.write_checked_script(
+            prologue + script.text, absent_names, directories
+        )
+        self._script = text.encode()
         self._limits = get_limits()
         self._add_script = functools.lru_cache(maxsize=1)(Graph.add_bytes)
 

@@ -23,6 +23,15 @@ xarray==2026.9.0 --hash=sha256:fe349fa871628b1a0a5217af3fe1283a2862d5485156e6eda
 """
 # Besides the standard library. Every other module counts as the user's own.
 LIBRARY_NAMES = frozenset(["numpy", "pandas", "scipy", "sklearn", "statsmodels", "xarray"])
+# All that a step can import besides the standard library. matplotlib cannot read its data files.
+TOP_LEVEL_MODULES = LIBRARY_NAMES | frozenset(
+    """PIL annotationlib attr attrs bs4 charset_normalizer cloudpickle compression contourpy cycler
+    dateutil defusedxml et_xmlfile fontTools formulaic html5lib interface_meta jinja2 joblib
+    kiwisolver lxml markupsafe more_itertools mpmath narwhals networkx openpyxl packaging patsy
+    profiling pyparsing pypdf regex reportlab six soupsieve sympy tabulate threadpoolctl tlz tomli_w
+    toolz tqdm typing_extensions tzdata webencodings wrapt xlrd xlsxwriter xmltodict
+    yaml""".split()  # noqa: SIM905
+)
 # The standard modules of a client that the runtime cannot import.
 ABSENT_MODULES = re.compile(
     r"_?(aifc|asynchat|asyncore|audioop|cgi|cgitb|chunk|crypt|curses|distutils|ensurepip|fcntl|grp"

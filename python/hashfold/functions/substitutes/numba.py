@@ -130,6 +130,21 @@ def widen_silent_operators() -> None:
     wrap_attribute(np.ufunc, "__call__", wrap_ufunc_call)
 
 
+def check_integers(function: Function) -> Function:
+    """Python's integers are unbounded, and Numba's have 64 bits. The first call adds the checks."""
+    if sys.platform != "wasi" or not inspect.isfunction(function):
+        return function
+    checks = sys.modules["hashfold.functions.integer_checks"]
+    compile_function = functools.cache(lambda: checks.add_integer_checks(function))
+
+    @functools.wraps(function)
+    def call_function(*arguments: Any, **options: Any) -> Any:
+        # Numba would take a larger argument for a `uint64`.
+        return compile_function()(*map(checks.check_integer, arguments), **options)
+
+    return call_function
+
+
 def detect_overflow(function: Any) -> Any:
     """Numba widens narrow scalars to 64 bits, where NumPy's arithmetic would wrap around."""
     message = "overflow encountered in scalar"
@@ -254,7 +269,8 @@ def jit(signatures: Any = None, locals: Any = None, **_options: Any) -> Any:
         def refuse_call(*_arguments: Any, **_options: Any) -> Any:
             raise TypeError(f"the Numba option locals of {function.__name__} is not supported")
 
-        typed = apply_signatures(function, texts) if texts else function
+        checked = check_integers(function)
+        typed = apply_signatures(checked, texts) if texts else checked
         wrapper = detect_overflow(refuse_call if locals else typed)
         wrapper.py_func = function
         return wrapper
@@ -272,6 +288,8 @@ def vectorize(signatures: Any = None, **_options: Any) -> Any:
     loops = [[*types[1:], types[0]] for types in map(parse_types, texts)]
 
     def decorate(function: Function) -> Any:
+        function = check_integers(function)
+
         @functools.wraps(function)
         def call_function(*arguments: Any) -> Any:
             if loops:
@@ -296,6 +314,8 @@ def guvectorize(signatures: Any, layout: str, **_options: Any) -> Any:
     )
 
     def decorate(function: Function) -> Any:
+        function = check_integers(function)
+
         @functools.wraps(function)
         def call_function(*arguments: Any) -> Any:
             types = select_types(loops, arguments)
