@@ -1221,17 +1221,18 @@ def test_numba_function_raises_a_sign_to_a_negative_exponent(series: xr.DataArra
 
 
 POINTS = np.arange(12.0).reshape(6, 2)
+# Each returns an array and its owner. An array in a returned tuple would be converted again.
 INDEX_SOURCES: dict[str, Callable[[], Any]] = {
-    "returned labels": lambda: ((model := DBSCAN()).fit_predict(POINTS), model),
-    "held labels": lambda: ((model := AgglomerativeClustering().fit(POINTS)).labels_, model),
-    "returned int32": lambda: ((model := KMeans(2, random_state=0)).fit_predict(POINTS), model),
-    "new int32": lambda: (KMeans(2, random_state=0).fit(POINTS).predict(POINTS), None),
-    "tree": lambda: ((tree := scipy.spatial.cKDTree(POINTS)).indices, tree),
-    "sparse": lambda: ((matrix := scipy.sparse.csr_matrix(POINTS)).indices, matrix),
-    "dictionary": lambda: (
+    "returned labels": lambda: [(model := DBSCAN()).fit_predict(POINTS), model],
+    "held labels": lambda: [(model := AgglomerativeClustering().fit(POINTS)).labels_, model],
+    "returned int32": lambda: [(model := KMeans(2, random_state=0)).fit_predict(POINTS), model],
+    "new int32": lambda: [KMeans(2, random_state=0).fit(POINTS).predict(POINTS), None],
+    "tree": lambda: [(tree := scipy.spatial.cKDTree(POINTS)).indices, tree],
+    "sparse": lambda: [(matrix := scipy.sparse.csr_matrix(POINTS)).indices, matrix],
+    "dictionary": lambda: [
         (found := scipy.signal.find_peaks([0, 2, 0], prominence=1)[1])["left_bases"],
         found,
-    ),
+    ],
 }
 
 
@@ -1360,13 +1361,15 @@ def test_unmounted_module_enters_no_hash(
 def test_optional_import_of_a_package_covers_its_imports(
     series: xr.DataArray, tmp_path: Path, statement: str, module_name: str
 ) -> None:
-    import_source(tmp_path, "middlelib", statement)
+    import_source(tmp_path, "middlelib", f"{statement}\nLIMIT = 1")
     source = OPTIONAL_IMPORTS["except ImportError"].replace("MODULE", "middlelib")
     probe = import_source(tmp_path, "optionlib", source).probe
     with pytest.raises(
         hashfold.UnsupportedOperationError, match=rf"'{module_name}' \(in middlelib"
     ):
         apply_to_series(probe, series)
+    hashfold.accept_missing_modules(module_name)
+    assert apply_to_series(probe, series) == 0
 
 
 @needs_runtime

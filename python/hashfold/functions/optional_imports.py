@@ -382,8 +382,8 @@ def is_installed(name: str) -> bool:
 
 
 def list_hidden_modules() -> tuple[str, ...]:
-    """The accepted top-level modules that this process has."""
-    return tuple(sorted(name for name in _accepted_names if "." not in name and is_installed(name)))
+    """The accepted modules that this process has."""
+    return tuple(sorted(filter(is_installed, _accepted_names)))
 
 
 def check_optional_imports(

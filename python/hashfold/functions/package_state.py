@@ -247,13 +247,23 @@ def pickle_value(value: Any) -> bytes | None:
     return None
 
 
+def hide_module(name: str) -> None:
+    """`name` may also be a member that a substitute lacks, such as `numba.stencil`."""
+    parent_name, _, member_name = name.rpartition(".")
+    if parent_name:
+        with contextlib.suppress(ImportError):
+            vars(importlib.import_module(parent_name)).pop(member_name, None)
+    submodule_names = [item for item in sys.modules if item.startswith(f"{name}.")]
+    sys.modules.update(dict.fromkeys([name, *submodule_names]))  # type: ignore[arg-type]
+
+
 def write_imported_state(
     script: str, module_names: list[str], hidden_names: tuple[str, ...], output_path: str
 ) -> None:
-    """Runs in the new process. The top-level modules `hidden_names` cannot be imported."""
+    """Runs in the new process. The modules `hidden_names` cannot be imported."""
     package_names = {name.partition(".")[0] for name in module_names}
-    loaded_names = [name for name in sys.modules if name.partition(".")[0] in hidden_names]
-    sys.modules.update(dict.fromkeys([*hidden_names, *loaded_names]))  # type: ignore[arg-type]
+    for name in hidden_names:
+        hide_module(name)
     with import_environment.emulate_step(package_names):
         for name in module_names:
             with contextlib.suppress(*[ImportError] * bool(hidden_names)):
