@@ -175,6 +175,12 @@ impl Client {
             objects.retain(|object| !is_claim_key(&object.key) && !is_pending_key(&object.key));
             let markers = directories.into_iter().map(|key| key + "/");
             let markers: Vec<_> = markers.filter(|key| !is_claim_key(key)).collect();
+            let mut keys = objects.iter().map(|object| &object.key).chain(&markers);
+            let is_invalid = |segment| matches!(segment, "" | "." | "..");
+            if let Some(key) = keys.find(|key| key.split_terminator('/').any(is_invalid)) {
+                let cause = "the key has an empty segment, \".\" or \"..\"";
+                return Err(ClientError::from_path(bucket.format_url(key).as_ref(), cause));
+            }
             if objects.is_empty() && markers.is_empty() {
                 let url = bucket.format_url(key);
                 return Err(ClientError::from_path(url.as_ref(), "no such object or prefix"));

@@ -3,7 +3,7 @@
 //! The body of an S3 error can repeat the request's session token, and the library would put it in
 //! its log and its errors. So only the error's code passes this layer.
 
-use super::document::{ListingSummary, read_root_name};
+use super::document::{ListingSummary, read_root_name, replace_invalid_keys};
 use super::{
     BucketEndpoint, conditional::WriteRefusal, lease::WriteDeadline, socket::SocketConnector,
 };
@@ -193,14 +193,17 @@ async fn check_document(
     let body = Limited::new(body, MAX_DOCUMENT_BYTES).collect().await;
     let body =
         body.map_err(|error| HttpError::new(HttpErrorKind::Interrupted, io::Error::other(error)))?;
-    let body = body.to_bytes();
+    let mut body = body.to_bytes();
     if read_root_name(&body).is_none_or(|name| name == "Error") {
         return convert_failure(head.status, find_error_code(&body));
     }
     if is_listing {
-        let Some(summary) = ListingSummary::parse(&body) else {
+        let Some((summary, listing)) =
+            ListingSummary::parse(&body).zip(replace_invalid_keys(&body))
+        else {
             return convert_failure(head.status, None);
         };
+        body = listing.into();
         head.extensions.insert(summary);
     }
     Ok(HttpResponse::from_parts(head, body.into()))

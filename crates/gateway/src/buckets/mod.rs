@@ -293,20 +293,19 @@ impl OpenBucket {
                     .into(),
             ));
         }
-        let mut directories =
-            Vec::from_iter(page.result.common_prefixes.into_iter().map(String::from));
+        let strip_slash = |ListedKey { key }| key.strip_suffix('/').unwrap_or(&key).to_owned();
+        let mut directories = Vec::from_iter(summary.common_prefixes.into_iter().map(strip_slash));
         let mut objects = Vec::new();
+        // A key that `parse_key` refuses is listed too, so that only its reader fails.
         for (metadata, ListedKey { key }) in page.result.objects.into_iter().zip(summary.contents) {
-            let object = convert_metadata(metadata);
-            match key.strip_prefix(&object.key).filter(|_| key.starts_with(prefix)) {
-                Some("") => objects.push(object),
-                // The marker of the listed directory itself.
-                Some("/") if key == prefix => {}
-                Some("/") if !object.key.is_empty() => directories.push(object.key),
-                _ => {
-                    let cause = format!("the key {key:?} has an empty segment or another prefix");
-                    return Err(create_error(cause));
+            match key.strip_suffix('/') {
+                _ if !key.starts_with(prefix) => {
+                    return Err(create_error(format!("the key {key:?} has another prefix")));
                 }
+                None => objects.push(BucketObject { key, ..convert_metadata(metadata) }),
+                // The marker of the listed directory itself.
+                Some(_) if key == prefix => {}
+                Some(directory) => directories.push(directory.into()),
             }
         }
         Ok(BucketPage { objects, directories, page_token: next_token })

@@ -456,8 +456,10 @@ fn a_directory_marker_is_a_directory() {
     fixture.server.inject_faults(move |_| create_response("200 OK", &listing));
     fs::remove_dir_all(workspace.get_path("set/2028")).unwrap();
     assert_eq!(fixture.put_path("s3://data/set/"), fixture.put_path("set"));
-    inject_listing(&["/a"]);
-    fixture.run_command(&["put", "s3://data"]).expect_invalid_input(&["empty segment"]);
+    for key in ["/a", "set//a", "set//", "set/../a"] {
+        inject_listing(&[key]);
+        fixture.run_command(&["put", "s3://data"]).expect_invalid_input(&["empty segment"]);
+    }
 }
 
 #[test]

@@ -160,7 +160,7 @@ def select_names(names: Collection[str], pattern: str) -> list[str]:
         return [pattern]
     matches = fnmatch.filter(names, pattern)
     matches_hidden = pattern[0] == "."
-    return sorted(name for name in matches if matches_hidden or name[0] != ".")
+    return sorted(name for name in matches if matches_hidden or not name.startswith("."))
 
 
 def match_local_names(directory: str, pattern: str, skips_loops: bool) -> list[Match]:
