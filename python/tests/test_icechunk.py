@@ -20,6 +20,7 @@ import hashfold
 import icechunk
 import numpy as np
 import pytest
+import s3fs
 import xarray as xr
 import zarr
 from botocore.exceptions import ClientError
@@ -457,6 +458,29 @@ def test_server_that_ignores_conditions_is_refused(
         with pytest.raises(hashfold.InvalidInputError, match="ignores If-Match"):
             lazy.to_zarr(session.store)
     assert not session.has_uncommitted_changes
+
+
+def test_server_that_ignores_creation_conditions_is_refused(
+    repository: icechunk.Repository, lazy: xr.Dataset, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    call_s3 = s3fs.S3FileSystem.call_s3
+
+    def omit_condition(*arguments: Any, **options: Any) -> Any:
+        options.pop("IfNoneMatch", None)
+        return call_s3(*arguments, **options)
+
+    monkeypatch.setattr(icechunk_output, "_checked_buckets", set())
+    monkeypatch.setattr(s3fs.S3FileSystem, "call_s3", omit_condition)
+    with pytest.raises(hashfold.InvalidInputError, match="ignores If-None-Match"):
+        commit_write(repository, lazy)
+
+
+def test_nodes_write_no_chunks_of_a_storage_class(repository: icechunk.Repository) -> None:
+    for name in (None, "STANDARD_IA"):
+        settings = icechunk.StorageSettings(chunks_storage_class=name)
+        reopened = repository.reopen(icechunk.RepositoryConfig(storage=settings))
+        location = icechunk_session.find_location(reopened.writable_session("main"))
+        assert location is not None and location.takes_plain_chunks == (name is None)
 
 
 def test_one_of_concurrent_exports_claims_the_prefix(

@@ -114,6 +114,8 @@ def find_location(session: Any) -> RepositoryLocation | None:
     has_plain_keys = storage.get("key_layout", prefix and "Standard") == "Standard"
     has_plain_keys &= not prefix.startswith("/") and "//" not in prefix
     takes_plain_chunks = has_plain_keys and not storage.get("extra_write_headers")
+    if settings := session.config.storage:
+        takes_plain_chunks &= not (settings.chunks_storage_class or settings.storage_class)
     return RepositoryLocation(storage["bucket"], prefix, options, takes_plain_chunks)
 
 

@@ -45,16 +45,21 @@ def check_conditional_writes(location: RepositoryLocation) -> None:
     request = {"Bucket": location.bucket, "Key": key}
     file_system.call_s3("put_object", Body=b"probe", **request)
     try:
-        file_system.call_s3("put_object", Body=b"probe", IfMatch=f'"{"0" * 32}"', **request)
-    except OSError as error:
-        response = getattr(error.__cause__, "response", {})
-        if response.get("ResponseMetadata", {}).get("HTTPStatusCode") != 412:
-            raise
-    else:
-        raise InvalidInputError(
-            f"the server of the bucket {location.bucket!r} ignores If-Match, so an Icechunk commit "
-            "could replace another one; write a plain Zarr store to a new prefix instead"
-        )
+        # Icechunk updates a branch under the first, and creates one under the second.
+        for header, value in [("If-Match", f'"{"0" * 32}"'), ("If-None-Match", "*")]:
+            condition = {header.replace("-", ""): value}
+            try:
+                file_system.call_s3("put_object", Body=b"probe", **condition, **request)
+            except OSError as error:
+                response = getattr(error.__cause__, "response", {})
+                if response.get("ResponseMetadata", {}).get("HTTPStatusCode") != 412:
+                    raise
+            else:
+                raise InvalidInputError(
+                    f"the server of the bucket {location.bucket!r} ignores {header}, so an "
+                    "Icechunk commit could replace another one; write a plain Zarr store to a new "
+                    "prefix instead"
+                )
     finally:
         # The credentials need not allow a deletion.
         with contextlib.suppress(OSError):
