@@ -5,6 +5,7 @@ from hashfold.arrays.compat import (  # noqa: F401 (they install their hooks)
     flox_hooks,
     groupby_hooks,
     xclim_hooks,
+    xesmf_hooks,
     xhistogram_hooks,
     xsdba_hooks,
 )

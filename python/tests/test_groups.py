@@ -319,3 +319,19 @@ def test_lazy_bins_have_the_dtype_of_dask_bins(name: str) -> None:
 
     actual, expected = reduce_bins(convert_to_lazy), reduce_bins(dask.array.from_array)
     np.testing.assert_array_equal(actual, expected, strict=True)
+
+
+@pytest.mark.parametrize(
+    "method", ["all", "any", "count", "first", "max", "mean", "median", "quantile", "std", "sum"]
+)
+@pytest.mark.parametrize("labels", [[3, 2, 1], [0, 1]])
+def test_given_label_may_lack_elements(method: str, labels: list[int]) -> None:
+    values = np.array([[1.0, 2, 4, 0], [np.nan, 5, 6, 7]])
+    eager = xr.Dataset({"tas": (("time", "cell"), values)}, {"region": ("cell", [1, 1, 3, 3])})
+    lazy = eager.copy(data={"tas": convert_to_lazy(values)})
+    grouper, arguments = UniqueGrouper(labels=np.array(labels)), [0.5] * (method == "quantile")
+    expected = getattr(eager.tas.groupby(region=grouper), method)(*arguments)
+    for item in (lazy, lazy.tas):
+        actual = xr.merge([getattr(item.groupby(region=grouper), method)(*arguments)]).tas.compute()
+        xr.testing.assert_allclose(actual.transpose(*expected.dims), expected)
+        assert actual.dtype == expected.dtype

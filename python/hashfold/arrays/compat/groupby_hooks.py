@@ -37,6 +37,8 @@ STATISTIC_NAMES: dict[Any, str] = {
         for name in ("count", "max", "mean", "min", "std", "sum", "var")
     },
 }
+# What flox gives for a given label without an element, where that is not NaN.
+EMPTY_RESULTS: dict[str | None, Any] = {"all": np.True_, "any": np.False_, "count": np.int64(0)}
 # These treat every position along an axis that they do not reduce alike.
 AXIS_FUNCTIONS = (
     *STATISTIC_NAMES,
@@ -63,6 +65,23 @@ def replace_methods(groups: Any, **members: Any) -> Any:
     """A copy whose class has other `members`, since xarray's classes have slots."""
     groups = copy.copy(groups)
     groups.__class__ = type(type(groups).__name__, (type(groups),), {"__slots__": (), **members})
+    return groups
+
+
+def omit_absent_labels(groups: Any) -> Any:
+    """xarray takes each of the given labels for present, and then cannot combine the results.
+
+    It restores the other empty groups itself, with missing values.
+    """
+    encoded = groups.encoded
+    is_given = getattr(groups.groupers[0].grouper, "labels", None) is not None
+    if (
+        is_given
+        and len(groups.groupers) == 1
+        and len(encoded.group_indices) < encoded.unique_coord.size
+    ):
+        groups = copy.copy(groups)
+        groups.encoded = groupers.EncodedGroups(encoded.codes, encoded.full_index)
     return groups
 
 
@@ -249,6 +268,7 @@ def reduce_groups(
         return restore_dimension_order(groups, groups._flox_reduce(dim, func=statistic, **options))
     if options.get("numeric_only"):
         groups = drop_non_numbers(groups, statistic)
+    given_groups, groups = groups, omit_absent_labels(groups)
     general_names = ("axis", "keep_attrs", "keepdims", "numeric_only", "shortcut")
     arguments = {name: value for name, value in options.items() if name not in general_names}
     if func not in AXIS_FUNCTIONS or options.get("axis") is not None:
@@ -261,6 +281,8 @@ def reduce_groups(
         arguments,
     )
     result = reducer.run_reduction(lambda groups: original(groups, func, dim, **options))
+    if groups is not given_groups and (empty_result := EMPTY_RESULTS.get(statistic)) is not None:
+        result = result.fillna(empty_result).astype(empty_result.dtype)
     return keep_requested_blocks(groups, result)
 
 
@@ -280,6 +302,7 @@ def compute_quantiles(
 ) -> Any:
     if not is_lazy(groups._obj) or groups._by_chunked:
         return original(groups, q, dim, **options)
+    groups = omit_absent_labels(groups)
     reducer = GroupReducer(
         groups, dim, lambda variable, dims: variable.quantile(q, dims, **options)
     )
@@ -312,6 +335,7 @@ def map_groups(original: Original, groups: Any, /, *args: Any, **options: Any) -
     """Lets the concatenation of the results of small groups batch their expressions."""
     if not is_lazy(groups._obj) or groups._by_chunked or hasattr(groups, "reduces_example"):
         return original(groups, *args, **options)
+    groups = omit_absent_labels(groups)
     members, dim = list_members(groups), groups._group_dim
     if len(members) < batching.MIN_PART_COUNT:
         return original(groups, *args, **options)
