@@ -41,3 +41,9 @@ coordinates. So GDAL gets a sparse local copy instead, with the header, the dire
 
 A column's row groups are the chunks of one stored array, whose chunks may differ in length. They were separate arrays, and blocks never span arrays.
 The kernel verifies each page's checksum. The client used to do that, by reading the whole column, and only if the first page had one.
+The mean of 2 million rows in groups of 1,000 now costs 246 credits, against 114 in one group. For one of ten columns with 500,000 rows, it fell from 535 to 62, against 35.
+
+## Large coordinates
+
+A result's `metadata.json` held every coordinate as text, for each variable. A large coordinate is now one binary entry of the tree, which the variables share, and whose name has its hash.
+Three means on 800 x 1,000 curvilinear cells take 0.13 s of the client's CPU time, and Dask takes 0.41 s. A dimension's coordinate stays text, since `hashfold compare` prints its labels.

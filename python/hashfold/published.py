@@ -212,7 +212,11 @@ def open_result(file_system: TreeFileSystem, path: str) -> xr.Dataset:
     """Opens a published dataset, or the result of one variable."""
     if (file := file_system.scan_directory(path).get(SKELETON_NAME)) is None:
         metadata = read_metadata(file_system, path)
-        array = results.label_values(read_tiles(file_system, path, metadata), metadata)
+        array = results.label_values(
+            read_tiles(file_system, path, metadata),
+            metadata,
+            lambda name: read_file(file_system, file_system.find_entry(f"{path}/{name}")),
+        )
         return array.to_dataset(name=metadata["name"] or "array")
     with tempfile.NamedTemporaryFile(prefix="hashfold-") as copy:
         Path(copy.name).write_bytes(read_file(file_system, file))

@@ -92,3 +92,24 @@ def test_diff_of_two_nights_shows_only_the_new_file(
         item for item in differences if "(tas in" in item["name"] and "day117" not in item["name"]
     ]
     assert len(differences) <= 12
+
+
+def test_large_coordinates_are_stored_once_as_bytes(
+    cluster: hashfold.Client, tmp_path: Path
+) -> None:
+    values, dims = np.random.default_rng(0).random((3, 150, 200)), ("y", "x")
+    times = (values[1] * 1e9).astype("M8[s]").astype("M8[ns]")
+    coordinates = {"lat": (dims, np.where(values[0] < 0.9, values[0], np.nan)), "at": (dims, times)}
+    xr.Dataset({"t": (dims, values[2])}, coordinates).to_netcdf(tmp_path / "input.nc")
+    result = (hashfold.open_dataset(tmp_path / "input.nc").t + 1).compute()
+    assert cluster.last_job is not None
+    tree_hash = cluster.last_job.get_result("t").hash
+    run_command(cluster, "get", tree_hash, "-o", tmp_path / "t")
+    assert (tmp_path / "t/metadata.json").stat().st_size < 1000
+    assert [path.stat().st_size for path in tmp_path.glob("t/coord.*")] == [times.nbytes] * 2
+    xr.testing.assert_identical(hashfold.read_result(tmp_path / "t"), result)
+    xr.testing.assert_identical(hashfold.open_dataset(tree_hash).t.compute(), result)
+    for item, is_unchanged in [(result, True), (result.assign_coords(lat=-result.lat), False)]:
+        item.to_netcdf(tmp_path / "output.nc")
+        attributes = xr.load_dataarray(tmp_path / "output.nc").attrs
+        assert ("hashfold_computation" in attributes) == is_unchanged

@@ -15,6 +15,8 @@ const MAX_DIMENSION_COUNT: usize = 32;
 #[derive(Deserialize)]
 struct Coordinate {
     dims: Vec<String>,
+    /// Empty for a large coordinate, whose values are another entry of the tree.
+    #[serde(default)]
     values: Vec<Value>,
 }
 

@@ -2,7 +2,7 @@
 
 import ast
 import re
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import Any
 
 import cftime
@@ -51,8 +51,15 @@ def parse_dtype(name: str) -> Any:
         return np.dtype(object)
 
 
-def decode_coordinate(description: Mapping[str, Any]) -> xr.Variable:
-    values, dtype = description["values"], parse_dtype(description["dtype"])
+def decode_coordinate(
+    description: Mapping[str, Any], read_entry: Callable[[str], bytes]
+) -> xr.Variable:
+    dtype = parse_dtype(description["dtype"])
+    if "entry" in description:
+        labels = np.frombuffer(read_entry(description["entry"]), dtype.newbyteorder("<"))
+        labels = labels.astype(dtype).reshape(description["shape"])
+        return xr.Variable(description["dims"], labels, description["attrs"])
+    values = description["values"]
     if not isinstance(dtype, np.dtype):
         labels = parse_pandas_labels(values, dtype)
         labels = labels if description["dims"] else np.asarray(labels).reshape(())
@@ -92,8 +99,10 @@ def find_level_names(dim: str, variables: Mapping[str, xr.Variable]) -> list[str
     return [*levels] if list(map(str, zip(*levels.values(), strict=True))) == texts else []
 
 
-def decode_coordinates(descriptions: Mapping[str, Mapping[str, Any]]) -> xr.Coordinates:
-    variables = {name: decode_coordinate(item) for name, item in descriptions.items()}
+def decode_coordinates(
+    descriptions: Mapping[str, Mapping[str, Any]], read_entry: Callable[[str], bytes]
+) -> xr.Coordinates:
+    variables = {name: decode_coordinate(item, read_entry) for name, item in descriptions.items()}
     coordinates = xr.Coordinates(variables)
     for name, variable in variables.items():
         if variable.dims == (name,) and (level_names := find_level_names(name, variables)):

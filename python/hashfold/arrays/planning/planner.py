@@ -242,6 +242,7 @@ class Plan:
         lengths = [np.diff(axis).tolist() for axis in root.boundaries]
         metadata = self.add_bytes(results.encode_metadata(description, lengths))
         entries = {results.METADATA_NAME: metadata}
+        entries |= {name: self.add_bytes(item) for name, item in description.entries.items()}
         for coordinates, (blob, offset, size, _) in tiles.items():
             is_shared = size < blob.size
             entries[results.name_tile(coordinates)] = (

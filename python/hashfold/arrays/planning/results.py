@@ -6,7 +6,7 @@ covers every value, and the names, coordinates and units that give them their me
 
 import json
 import weakref
-from collections.abc import Hashable, Mapping, Sequence
+from collections.abc import Callable, Hashable, Mapping, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -23,6 +23,8 @@ COMPUTATION_ATTRIBUTE = "hashfold_computation"
 METADATA_NAME = "metadata.json"
 # Others, such as `history`, can change on every run, and would change the hash with them.
 DESCRIBED_ATTRIBUTES = ("cell_methods", "long_name", "standard_name", "units")
+# A larger coordinate of numbers or times is an entry of the tree, unless it labels a dimension.
+MAX_TEXT_COORDINATE_SIZE = 1 << 14
 
 
 class Computation(NamedTuple):
@@ -40,6 +42,8 @@ _computations: dict[int, Computation] = {}
 class Description(NamedTuple):
     name: str
     metadata: dict[str, Any]
+    # By their names in the tree, the little-endian values of the large coordinates.
+    entries: dict[str, bytes]
 
 
 def describe_variable(variable: xr.Variable) -> dict[str, Any]:
@@ -55,9 +59,19 @@ def describe_variable(variable: xr.Variable) -> dict[str, Any]:
     }
 
 
-def describe_coordinate(variable: xr.Variable) -> dict[str, Any]:
-    """Values that are not finite numbers are written as text, which JSON requires."""
+def describe_coordinate(
+    name: Hashable, variable: xr.Variable, entries: dict[str, bytes]
+) -> dict[str, Any]:
+    """Values that are not finite numbers are written as text, which JSON requires.
+
+    It adds those of a large coordinate to `entries` instead.
+    """
     values, description = variable.values.ravel(), describe_variable(variable)
+    is_numeric = isinstance(variable.dtype, np.dtype) and variable.dtype.kind in "biufmM"
+    if is_numeric and values.size > MAX_TEXT_COORDINATE_SIZE and variable.dims != (name,):
+        contents = values.astype(values.dtype.newbyteorder("<"), copy=False).tobytes()
+        entries[entry_name := f"coord.{_native.hash_blob(contents)}"] = contents
+        return description | {"entry": entry_name}
     if values.size > 0 and hasattr(values[0], "calendar"):
         description["calendar"] = values[0].calendar
     is_json = values.dtype.kind in "biuf" and np.isfinite(values).all()
@@ -68,8 +82,9 @@ def describe_variables(
     dataset: xr.Dataset, lazy_keys: list[Hashable], names: Mapping[Hashable, Hashable]
 ) -> list[Description]:
     """`names` replaces some keys."""
+    entries: dict[str, bytes] = {}
     coordinates = {
-        str(key): (set(variable.dims), describe_coordinate(variable))
+        str(key): (set(variable.dims), describe_coordinate(key, variable, entries))
         for key, variable in dataset.coords.variables.items()
         if key not in lazy_keys
     }
@@ -81,7 +96,8 @@ def describe_variables(
         }
         metadata = describe_variable(variable) | {"coords": own}
         label = None if name is None else str(name)
-        descriptions.append(Description(label or "array", metadata | {"name": label}))
+        own_entries = {x["entry"]: entries[x["entry"]] for x in own.values() if "entry" in x}
+        descriptions.append(Description(label or "array", metadata | {"name": label}, own_entries))
     return descriptions
 
 
@@ -101,7 +117,8 @@ def hash_values(values: NDArray[Any]) -> str:
 def hash_labels(dims: Sequence[str], coordinates: Mapping[str, Any]) -> dict[str | None, str]:
     """By name, for the `coordinates` from `describe_coordinate`, and by `None` for `dims`."""
     labels: dict[str | None, Any] = {
-        name: (item["dims"], item["values"]) for name, item in coordinates.items()
+        name: (item["dims"], item.get("entry") or item["values"])
+        for name, item in coordinates.items()
     }
     return {
         name: _native.hash_blob(json.dumps(item).encode())
@@ -133,7 +150,7 @@ def find_variable_computation(item: xr.DataArray | xr.Dataset, variable: xr.Vari
         return None
     recorded = _computations[id(variable._data)].label_hashes
     coordinates = {
-        str(key): describe_coordinate(coordinate)
+        str(key): describe_coordinate(key, coordinate, {})
         for key, coordinate in item.coords.variables.items()
         if str(key) in recorded
     }
@@ -156,9 +173,14 @@ def read_result(directory: StrPath) -> xr.DataArray:
         tile = values[key]
         path = Path(directory, name_tile(coordinates))
         tile[...] = np.fromfile(path, values.dtype.newbyteorder("<")).reshape(tile.shape)
-    return label_values(values, metadata)
+    return label_values(
+        values, metadata, lambda name: Path(directory, Path(name).name).read_bytes()
+    )
 
 
-def label_values(values: Any, metadata: dict[str, Any]) -> xr.DataArray:
-    coords = decode_coordinates(metadata["coords"])
+def label_values(
+    values: Any, metadata: dict[str, Any], read_entry: Callable[[str], bytes]
+) -> xr.DataArray:
+    """`read_entry` returns an entry of the result's tree."""
+    coords = decode_coordinates(metadata["coords"], read_entry)
     return xr.DataArray(values, coords, metadata["dims"], metadata["name"], metadata["attrs"])
