@@ -24,11 +24,14 @@ They missed one bug in 150 seeds. JPEG 2000 fields of 24 bits were inexact, but 
 
 A chunk is now the sections 5 to 7 of a field, from the earlier section of a reused bitmap on. So the codec needs no field index, and one message can hold several steps.
 
-| JPEG 2000 decoder | of 60,000 values with 24 bits, those that differ from ecCodes |
-| --- | --- |
-| `hayro-jpeg2000`, which computes in `f32` | 674 for noise at two levels, and 6 for a random walk. None differed with up to 23 bits. |
-| `openjp2`, a port of OpenJPEG | It does not link for `wasm32-unknown-unknown` without other flags. |
-| `rust-j2k`, which computes in integers | None, also with 25, 28 and 31 bits. It is young, so the generated tests guard it. |
+| JPEG 2000 decoder | of 60,000 values with 24 bits, those that differ from ecCodes | credits for the mean of 900,000 values |
+| --- | --- | --- |
+| `hayro-jpeg2000`, which computes in `f32` | 674 for noise at two levels, and 6 for a random walk. None differed with up to 23 bits. | 2,336 |
+| `openjp2`, a port of OpenJPEG | It does not link for `wasm32-unknown-unknown` without other flags. | |
+| `rust-j2k` | None, also with 25, 28 and 31 bits. | 6,001 |
+| `rusty_jpx`, which was chosen | The same. It is young, so the generated tests guard it. | 1,420 |
+
+The same mean fell from 300 to 139 credits with simple packing, from 417 to 181 with complex packing, and from 915 to 763 with CCSDS. Estimates have one rate for all packings, which was not fitted again.
 
 Refusing more than 23 bits was the other option, but 24 is the default of ecCodes. The standard does not define a lossy wavelet transform to the bit, so such a field may differ from ecCodes.
 

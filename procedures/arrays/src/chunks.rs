@@ -116,7 +116,8 @@ fn load_chunk<'a>(
     };
     result.map(Some).with_context(|| {
         let Chunk { input, offset, size, .. } = chunk;
-        format!("cannot decode the {size} bytes at offset {offset} of input {input}")
+        let bytes = if size == 0 { "the bytes".into() } else { format!("the {size} bytes") };
+        format!("cannot decode {bytes} at offset {offset} of input {input}")
     })
 }
 

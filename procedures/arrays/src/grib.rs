@@ -240,7 +240,8 @@ fn unpack_png(image: &[u8]) -> Result<Vec<f64>> {
 
 /// `hayro-jpeg2000` is not used: it computes in `f32`, which rounds samples of 24 bits.
 fn unpack_jpeg(image: &[u8]) -> Result<Vec<f64>> {
-    let image = rust_j2k::decode(image)?;
+    let image = rusty_jpx::decode_jpx(image)?;
+    ensure!(!image.truncated && image.concealed.is_empty(), "the JPEG 2000 image is incomplete");
     let [component] = &image.components[..] else { bail!("the JPEG 2000 image has colors") };
-    Ok(component.samples.iter().copied().map(f64::from).collect())
+    Ok(component.data.iter().copied().map(f64::from).collect())
 }

@@ -7,7 +7,7 @@ from hashfold.errors import UnsupportedOperationError
 from hashfold.graph import Graph, Node
 
 # A test compares this with the bundled module, so the kernels cannot change unnoticed.
-KERNELS_HASH = "07b0b340b2e3211ae6a85a8ae108c271331b2f9391f47edd9b9ebc01d4aab2b6"
+KERNELS_HASH = "81cb1fe13d0d21faf0d4dbc803dc0cb7f523f2a9437fd400c56ec353c8ff18f7"
 # By the hash of earlier kernels, a commit whose package writes their programs.
 EARLIER_COMMITS = {
     "51d73e59f38b12f8238b47a6f1f7f46ce9f83fc5f662dc2ad3e506c834e29259": "e766293",
