@@ -216,6 +216,16 @@ def test_message_with_another_grid_is_refused(tmp_path: Path) -> None:
         hashfold.open_dataset(write_file(tmp_path, encode_message(RAMP, jPointsAreConsecutive=1)))
 
 
+def test_reduced_grids_may_differ_in_other_keys_than_their_points(tmp_path: Path) -> None:
+    handle, messages = eccodes.codes_grib_new_from_samples("reduced_gg_pl_32_grib2"), []
+    for step in range(2):
+        eccodes.codes_set_key_vals(handle, {"step": step, "shapeOfTheEarth": 6 * step})
+        eccodes.codes_set_values(handle, np.arange(6114.0) + step)
+        messages.append(eccodes.codes_get_message(handle))
+    eccodes.codes_release(handle)
+    assert assert_agreement(write_file(tmp_path, *messages)).t.shape == (2, 6114)
+
+
 def test_integer_codes_are_exact(tmp_path: Path) -> None:
     path = write_file(tmp_path, encode_message(RAMP, bitsPerValue=0, decimalScaleFactor=3))
     np.testing.assert_array_equal(hashfold.open_dataset(path).t.values, RAMP)

@@ -161,7 +161,9 @@ def open_geotiff(file: StoredFile, options: Mapping[str, Any]) -> xr.Dataset:
         image = Image(file, gdal_dataset, mask_pages)
         variable = dataset.variables.get(VARIABLE_NAME)
         if variable is None or variable.dims != ("band", "y", "x"):
-            raise UnsupportedFormatError(f"{file.path} has NetCDF's dimensions in its tags")
+            raise UnsupportedFormatError(
+                f"{file.path} has several images, or NetCDF's dimensions in its tags"
+            )
         values = read_bands(image, file, pages[0], VARIABLE_NAME)
         # GDAL reads `float16` as `float32`.
         values = values.astype(image.dataset.dtypes[0])

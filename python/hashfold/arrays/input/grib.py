@@ -105,9 +105,11 @@ def read_grid(array: Any, field_id: FieldId, grid_section: bytes, is_compared: b
     # As in cfgrib, the rows of a grid with one dimension are not reversed.
     has_alternating_rows = array.geo_ndim == 2 and bool(message.get("alternativeRowScanning"))
     points = grid_section
-    if is_compared and array.geo_ndim == 2:
-        message["alternativeRowScanning"] = 0
+    if is_compared and message.get("latitudes") is not None:
+        if has_alternating_rows:
+            message["alternativeRowScanning"] = 0
         points = np.array([message["latitudes"], message["longitudes"]]).tobytes()
+        points += bytes([message.get("alternativeRowScanning") or 0])
     return Grid(points, has_alternating_rows, bool(message.get("jPointsAreConsecutive")))
 
 
