@@ -50,6 +50,15 @@ impl Endpoint {
         }
         Ok(Arc::new(Self { url: url.into(), failed_at: None.into(), probed_at: None.into() }))
     }
+
+    pub fn url(&self) -> &str {
+        &self.url
+    }
+
+    /// Makes requests prefer their other holders for a while.
+    pub fn mark_avoided(&self) {
+        *self.failed_at.lock() = Some(Instant::now());
+    }
 }
 
 /// The failure of one attempt.

@@ -3,142 +3,29 @@
 //! A file is read once to hash it and again to send it. The node checks the bytes against the
 //! declared hash, so a file that changes in between is refused, never stored under a wrong hash.
 
+mod batches;
+mod progress;
+mod sending;
+
 use crate::api::binary::{self, MAX_HASH_COUNT};
-use crate::api::{ErrorCode, HomeRecord, HomeRequest, MAX_BATCHED_BLOB_BYTES, UploadEntry};
+use crate::api::{ErrorCode, HomeRecord, HomeRequest};
 use crate::buckets::resolve_path;
 use crate::client::{run_blocking, run_concurrently};
-use crate::connection::{AttemptError, Body, Request, read_body};
+use crate::connection::Request;
 use crate::graph_file::{GraphFile, Retention};
-use crate::local_object::{HashedPath, convert_read_error, hash_paths};
+use crate::local_object::{HashedPath, hash_paths};
 use crate::placement::UploadPlacement;
-use crate::{Client, ClientError, LocalObject, Progress, Result, Source};
+use crate::{Client, ClientError, LocalObject, Progress, Result};
+use batches::{create_batches, get_length};
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt};
-use hashfold_model::{ClusterView, Handle, Hash, Kind, Map, NodeIndex, Object, Position, Set};
-use http_body_util::{BodyExt, StreamBody};
-use hyper::{Method, body::Frame};
-use parking_lot::Mutex;
-use std::io::{self, Read, Seek};
+use hashfold_model::{ClusterView, Handle, Hash, Kind, NodeIndex, Object, Set};
+use hyper::Method;
+use sending::MAX_REQUEST_COUNT;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-const BATCH_BYTES: u64 = 4 << 20;
-const BATCH_LENGTH: usize = 4096;
-const CONCURRENT_REQUEST_COUNT: usize = 16;
 pub(crate) const MAX_UPLOAD_ATTEMPT_COUNT: usize = 16;
 /// Moving fewer bytes takes less time than planning a large graph.
 pub(crate) const MIN_PLANNED_BYTES: u64 = 1 << 20;
-const STREAM_CHUNK_BYTES: u64 = 1 << 20;
-const READ_AHEAD_CHUNK_COUNT: usize = 3;
-
-/// The contents of one request.
-#[derive(Default)]
-struct Batch {
-    objects: Vec<(LocalObject, Position)>,
-    byte_count: u64,
-    holder_urls: Vec<String>,
-}
-
-/// The number of bytes that are sent. A tree's handle has the size of its blobs instead.
-fn get_length(object: &LocalObject) -> u64 {
-    match &object.source {
-        Source::File(..) => object.handle.size,
-        Source::Memory(bytes) => bytes.len() as u64,
-    }
-}
-
-fn is_streamed(object: &LocalObject) -> bool {
-    object.handle.kind == Kind::Blob && object.handle.size > MAX_BATCHED_BLOB_BYTES
-}
-
-/// Groups `objects` by first holder, and interleaves the holders so that all of them stay busy.
-fn create_batches(
-    objects: Vec<(LocalObject, Position)>,
-    view: &ClusterView,
-    reaches_members: bool,
-) -> Vec<Batch> {
-    let mut batches: Vec<(usize, Batch)> = Vec::new();
-    // For each node, the number of its batches and the index of the one that is being filled.
-    let mut queues: Map<Option<NodeIndex>, (usize, Option<usize>)> = Map::default();
-    for (object, position) in objects {
-        let holders = view.select_holders(position);
-        let (batch_count, open_index) = queues.entry(holders.first().copied()).or_default();
-        let has_room = |index: &usize| {
-            let batch = &batches[*index].1;
-            !is_streamed(&object)
-                && batch.objects.len() < BATCH_LENGTH
-                && batch.byte_count + get_length(&object) <= BATCH_BYTES
-        };
-        let index = open_index.filter(has_room).unwrap_or_else(|| {
-            let members = holders.iter().filter_map(|holder| view.find_member(*holder));
-            let urls = members.filter(|_| reaches_members).map(|member| member.endpoint.clone());
-            batches.push((*batch_count, Batch { holder_urls: urls.collect(), ..Batch::default() }));
-            *batch_count += 1;
-            batches.len() - 1
-        });
-        if !is_streamed(&object) {
-            *open_index = Some(index);
-        }
-        batches[index].1.byte_count += get_length(&object);
-        batches[index].1.objects.push((object, position));
-    }
-    batches.sort_by_key(|(rank, _)| *rank);
-    batches.into_iter().map(|(_, batch)| batch).collect()
-}
-
-/// Appends `length` bytes of `source` from `offset`. It blocks.
-fn read_source(source: &Source, offset: u64, length: u64, output: &mut Vec<u8>) -> Result<()> {
-    let path = match source {
-        Source::File(path, _) => path,
-        Source::Memory(bytes) => {
-            output.extend_from_slice(&bytes[offset as usize..][..length as usize]);
-            return Ok(());
-        }
-    };
-    let mut read_file = || {
-        let mut file = std::fs::File::open(path)?;
-        if offset > 0 {
-            file.seek(io::SeekFrom::Start(offset))?;
-        }
-        let start = output.len();
-        output.resize(start + length as usize, 0);
-        file.read_exact(&mut output[start..])
-    };
-    read_file().map_err(|error| convert_read_error(path, error))?;
-    source.check_version()
-}
-
-impl Batch {
-    fn encode_frame(&self) -> Result<Bytes> {
-        let create_entry = |(object, position): &(LocalObject, Position)| {
-            let Handle { kind, hash, .. } = object.handle;
-            UploadEntry { kind, hash, length: get_length(object), position: *position }
-        };
-        let entries: Vec<_> = self.objects.iter().map(create_entry).collect();
-        let mut frame = binary::start_frame(&entries, self.byte_count as usize);
-        for (object, _) in &self.objects {
-            read_source(&object.source, 0, get_length(object), &mut frame)?;
-        }
-        Ok(frame.into())
-    }
-
-    fn check_versions(&self) -> Result<()> {
-        self.objects.iter().try_for_each(|(object, _)| object.source.check_version())
-    }
-
-    /// Names the file whose bytes the node found not to match.
-    fn explain_error(&self, error: ClientError) -> ClientError {
-        if let ClientError::Rejected(body) = &error
-            && body.code == ErrorCode::HashMismatch
-            && let Some((LocalObject { source: Source::File(path, _), .. }, _)) =
-                self.objects.iter().find(|(object, _)| body.hashes.contains(&object.handle.hash))
-        {
-            return ClientError::from_changed_file(path);
-        }
-        error
-    }
-}
 
 impl Client {
     /// A client that stores objects as a job's inputs, which the release of their last job removes.
@@ -286,7 +173,7 @@ impl Client {
         let positions = placement.into_positions(first_node);
         let blobs = blobs.into_iter().zip(positions).filter(|(blob, _)| is_missing(blob)).collect();
         let batches = create_batches(blobs, &view, reaches_members);
-        self.send_batches(batches, &query, CONCURRENT_REQUEST_COUNT).await?;
+        self.send_batches(batches, &query, MAX_REQUEST_COUNT).await?;
         // A tree is accepted only with or after its entries, so trees form one sequence.
         let trees = trees.into_iter().filter(is_missing).map(|tree| {
             let position = tree.handle.hash.get_prefix();
@@ -304,17 +191,6 @@ impl Client {
             Err(ClientError::Rejected(_)) => Ok(None),
             Err(error) => Err(error),
         }
-    }
-
-    async fn send_batches(
-        &self,
-        batches: Vec<Batch>,
-        query: &str,
-        concurrency: usize,
-    ) -> Result<()> {
-        let requests =
-            batches.into_iter().map(|batch| self.clone().send_batch(Arc::new(batch), query.into()));
-        run_concurrently(requests.collect(), concurrency).await.map(drop)
     }
 
     /// Those of `hashes` that the tenant has not stored.
@@ -380,91 +256,6 @@ impl Client {
         let body = binary::encode_hashes(&modules[..modules.len().min(binary::MAX_MODULE_COUNT)]);
         let request = Request::new_binary(Method::POST, "/v1/modules/distribute", body);
         self.connection.call(&request, &[], |_| Ok(())).await
-    }
-
-    async fn send_batch(self, batch: Arc<Batch>, query: String) -> Result<()> {
-        let (first_object, position) = &batch.objects[0];
-        if is_streamed(first_object) {
-            let result =
-                self.stream_blob(first_object, *position, &batch.holder_urls, &query).await;
-            result.map_err(|error| batch.explain_error(error))?;
-            return run_blocking(move || batch.check_versions()).await;
-        }
-        let source = batch.clone();
-        let frame = run_blocking(move || source.encode_frame()).await?;
-        let path = format!("/v1/objects/upload?{query}");
-        let request = Request::new_binary(Method::POST, &path, frame);
-        let result = self.connection.call(&request, &batch.holder_urls, |_| Ok(())).await;
-        result.map_err(|error| batch.explain_error(error))?;
-        self.report_progress(Progress::Uploaded { byte_count: batch.byte_count });
-        run_blocking(move || batch.check_versions()).await
-    }
-
-    async fn stream_blob(
-        &self,
-        blob: &LocalObject,
-        position: Position,
-        holder_urls: &[String],
-        query: &str,
-    ) -> Result<()> {
-        let Handle { hash, size, .. } = blob.handle;
-        let path = format!("/v1/objects?hash={hash}&size={size}&position={position}&{query}");
-        let request = Request::new_json(Method::PUT, path);
-        let stream = Arc::new(BlobStream {
-            client: self.clone(),
-            blob: blob.clone(),
-            reported_bytes: 0.into(),
-            read_error: None.into(),
-        });
-        let mut retries = self.connection.start_retries(holder_urls, true);
-        loop {
-            let endpoint = retries.select_endpoint();
-            let attempt = async {
-                let body = stream.clone().create_body();
-                let response = self.connection.send_request(&endpoint, &request, body).await;
-                let read_error = stream.read_error.lock().take();
-                match read_error {
-                    Some(error) => Err(AttemptError::Client(error)),
-                    None => read_body(response?).await,
-                }
-            };
-            if retries.run_attempt(&endpoint, attempt).await?.is_some() {
-                return Ok(());
-            }
-        }
-    }
-}
-
-/// The state that the attempts to send one large blob share.
-struct BlobStream {
-    client: Client,
-    blob: LocalObject,
-    reported_bytes: AtomicU64,
-    /// The HTTP library reports a failed body as a failed connection.
-    read_error: Mutex<Option<ClientError>>,
-}
-
-impl BlobStream {
-    fn read_chunk(&self, offset: u64) -> io::Result<Bytes> {
-        let length = STREAM_CHUNK_BYTES.min(self.blob.handle.size - offset);
-        let mut chunk = Vec::with_capacity(length as usize);
-        if let Err(error) = read_source(&self.blob.source, offset, length, &mut chunk) {
-            *self.read_error.lock() = Some(error);
-            return Err(io::Error::other("the file could not be read"));
-        }
-        let end = offset + length;
-        let byte_count = end.saturating_sub(self.reported_bytes.fetch_max(end, Relaxed));
-        self.client.report_progress(Progress::Uploaded { byte_count });
-        Ok(chunk.into())
-    }
-
-    fn create_body(self: Arc<Self>) -> Body {
-        let offsets = (0..self.blob.handle.size).step_by(STREAM_CHUNK_BYTES as usize);
-        let reads = futures::stream::iter(offsets).map(move |offset| {
-            let stream = self.clone();
-            run_blocking(move || stream.read_chunk(offset))
-        });
-        StreamBody::new(reads.buffered(READ_AHEAD_CHUNK_COUNT).map_ok(Frame::data)).boxed_unsync()
     }
 }
 

@@ -98,6 +98,10 @@ impl Connection {
     }
 }
 
+fn is_available(holder: &&Arc<Endpoint>) -> bool {
+    holder.failed_at.lock().is_none_or(|time| time.elapsed() > AVOIDANCE_PERIOD)
+}
+
 /// The retry state of one request.
 pub(crate) struct Retries<'a> {
     connection: &'a Connection,
@@ -114,13 +118,16 @@ pub(crate) struct Retries<'a> {
 
 impl Retries<'_> {
     pub fn select_endpoint(&self) -> Arc<Endpoint> {
-        let is_available = |holder: &&Arc<Endpoint>| {
-            holder.failed_at.lock().is_none_or(|time| time.elapsed() > AVOIDANCE_PERIOD)
-        };
         let Connection { endpoints, current_index, .. } = self.connection;
         let (earlier, later) = endpoints.split_at(current_index.load(Relaxed));
         let mut candidates = self.holders.iter().filter(is_available).chain(later).chain(earlier);
         candidates.find(|endpoint| self.is_untried(endpoint)).unwrap_or(&later[0]).clone()
+    }
+
+    /// Whether a holder other than `endpoint` would get the next attempt.
+    pub fn has_other_holder(&self, endpoint: &Endpoint) -> bool {
+        let mut holders = self.holders.iter().filter(is_available);
+        holders.any(|holder| holder.url != endpoint.url && self.is_untried(holder))
     }
 
     fn is_untried(&self, endpoint: &Endpoint) -> bool {
@@ -185,7 +192,7 @@ impl Retries<'_> {
 
     /// Moves on from `endpoint`, and returns the delay before the next attempt.
     fn record_failure(&mut self, endpoint: &Arc<Endpoint>, retry_after: Duration) -> Duration {
-        *endpoint.failed_at.lock() = Some(Instant::now());
+        endpoint.mark_avoided();
         self.failed_urls.push(endpoint.url.clone());
         let Connection { endpoints, current_index, .. } = self.connection;
         let Some(index) = endpoints.iter().position(|other| Arc::ptr_eq(other, endpoint)) else {
