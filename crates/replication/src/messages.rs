@@ -32,7 +32,7 @@ declare_rpcs! {
     214: ReadInventory => Inventory,
     215: ReserveStorage => Result<(), QuotaError>,
     216: ReleaseStorage => (),
-    217: CheckSpace => bool,
+    217: CheckSpace => Readiness,
     220: ReadObjects => Vec<Content>,
     222: FindObjects => Vec<u32>,
     230: RequestRepair => (),
@@ -137,6 +137,14 @@ pub struct CheckSpace {
     pub size_bytes: u64,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Readiness {
+    Ready,
+    /// It has space, but an upload has just given it up.
+    Lagging,
+    NoSpace,
+}
+
 /// Stores a chunk and passes it along `successors`. It is refused if no node stored it.
 #[derive(Serialize, Deserialize)]
 pub struct WriteUploadChunk {
@@ -163,6 +171,8 @@ pub struct FinishUpload {
 #[derive(Serialize, Deserialize)]
 pub struct AbortUpload {
     pub upload: UploadId,
+    /// How long the upload has waited for the receiver, if that is the cause.
+    pub lag: Option<std::time::Duration>,
 }
 
 /// The reply has one entry for each hash.

@@ -5,11 +5,12 @@
 
 use crate::records::TableId;
 use crate::state::{State, log_storage_error};
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use hashfold_model::{Hash, Map, NodeIndex, NodeList};
 use hashfold_transport::{Lane, Rpc};
 use serde::{Deserialize, Serialize};
 use std::{sync::Arc, time::Duration};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 
 /// The weight of a new latency sample is the inverse of this.
 const SMOOTHING_DIVISOR: u32 = 16;
@@ -53,6 +54,23 @@ impl StragglerTimer {
     /// Gives the requests that replace the stragglers the same delay.
     pub fn restart_deadline(&mut self) {
         self.deadline = self.deadline.map(|(_, delay)| (Instant::now() + delay, delay));
+    }
+}
+
+/// Returns the result of each of `calls`, or `None` if it is a straggler. There may always be one.
+pub async fn join_prompt_calls<T>(calls: Vec<impl Future<Output = T>>) -> Vec<Option<T>> {
+    let mut timer = StragglerTimer::new(calls.len().max(REQUESTS_PER_STRAGGLER));
+    let mut results = Vec::from_iter(calls.iter().map(|_| None));
+    let calls = calls.into_iter().enumerate().map(|(index, call)| call.map(move |r| (index, r)));
+    let (mut pending_calls, mut deadline) = (FuturesUnordered::from_iter(calls), None);
+    loop {
+        let reply = match deadline {
+            Some(deadline) => timeout_at(deadline, pending_calls.next()).await.ok().flatten(),
+            None => pending_calls.next().await,
+        };
+        let Some((index, result)) = reply else { return results };
+        results[index] = Some(result);
+        deadline = timer.update_deadline(pending_calls.len());
     }
 }
 

@@ -4,10 +4,13 @@
 //! its entries' records. So a crash can leave copies without a record, but never the reverse.
 
 mod collection;
+mod fanout;
 mod grant;
+mod incoming;
 mod inventory;
 mod locate;
 mod persist;
+mod phases;
 mod quota;
 mod record;
 mod replicas;
@@ -18,12 +21,15 @@ mod tombstones;
 mod upload;
 
 pub use collection::Collector;
+pub use fanout::{Fanout, ReplacementLimit};
 pub use grant::{FencingToken, Grant, GrantState, UNKNOWN_PIN};
+pub use incoming::{IncomingUploads, UploadWriter};
 pub use locate::create_location;
+pub use phases::UploadPhases;
 pub use quota::Accounts;
 pub use record::{ObjectRecord, Placement};
 pub use replicas::Offer;
-pub use stream::{AbortGuard, IncomingUploads, UploadWriter, check_hash};
+pub use stream::check_hash;
 pub use upload::group_by_height;
 
 use crate::state::State;
@@ -31,10 +37,10 @@ use std::sync::Arc;
 
 pub fn register_handlers(state: &Arc<State>) {
     state.serve(replicas::handle_store_replicas);
-    state.serve(stream::handle_check_space);
-    state.serve(stream::handle_write_chunk);
-    state.serve(stream::handle_finish);
-    state.serve(stream::handle_abort);
+    state.serve(incoming::handle_check_space);
+    state.serve(incoming::handle_write_chunk);
+    state.serve(incoming::handle_finish);
+    state.serve(incoming::handle_abort);
     state.serve(inventory::handle_read_inventory);
     state.serve(quota::handle_reserve_storage);
     state.serve(quota::handle_release_storage);

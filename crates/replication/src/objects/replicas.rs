@@ -125,6 +125,15 @@ impl VerifiedOffer {
 impl State {
     /// Stores each object on the first three nodes in its order that accept it.
     pub async fn replicate_objects(self: &Arc<Self>, offers: Arc<[Offer]>) -> Acknowledgements {
+        self.replicate_bypassing(offers, &[]).await
+    }
+
+    /// Uses `bypassed_nodes` only if no other node will do.
+    pub async fn replicate_bypassing(
+        self: &Arc<Self>,
+        offers: Arc<[Offer]>,
+        bypassed_nodes: &[NodeIndex],
+    ) -> Acknowledgements {
         let mut pins = Vec::new();
         for offer in offers.iter() {
             if let Source::Memory(object) = &offer.source
@@ -136,7 +145,9 @@ impl State {
             }
         }
         let items = offers.iter().map(|offer| (offer.position, offer.estimate_size_bytes()));
-        let write = QuorumWrite::new(self.create_router(), items, false);
+        let mut router = self.create_router();
+        bypassed_nodes.iter().for_each(|node| router.avoid_node(*node));
+        let write = QuorumWrite::new(router, items, false);
         let new_copies = &Mutex::new(Map::<usize, NodeList>::default());
         let send = |node, indexes: Arc<[u32]>| {
             self.deliver_offers(node, offers.clone(), indexes.clone()).map(move |reply| {
@@ -349,7 +360,7 @@ impl State {
         };
         let (inserted, absent_hashes) = futures::join!(insert_objects, promote_objects);
         if has_misplaced_copy {
-            self.repair.request_object_handoff();
+            self.repair.request_substitute_handoff();
         }
         log_storage_error(inserted)?;
         let absent_hashes: Set<Hash> = log_storage_error(absent_hashes)?.into_iter().collect();

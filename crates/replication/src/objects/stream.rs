@@ -1,95 +1,36 @@
-//! Stores a blob of any size by passing its chunks along a chain of its three holders.
+//! Stores a blob of any size by passing its chunks to its three holders, or as a stripe.
 //!
-//! Each link carries one copy, and memory is bounded by the chunks in flight. A node that fails
-//! midway is left out, and a substitute afterwards fetches the blob from the nodes that remain.
+//! Memory is bounded by the chunks in flight. A node that fails or lags midway is left out, and a
+//! substitute afterwards fetches the blob from the nodes that remain.
 
-use super::{Grant, Offer};
-use crate::messages::{AbortUpload, CheckSpace, FinishUpload, UploadId, WriteUploadChunk};
+use super::incoming::handle_write_chunk;
+use super::{Fanout, Grant, Offer, ReplacementLimit, UploadPhases};
+use crate::messages::{CheckSpace, FinishUpload, Readiness, UploadId, WriteUploadChunk};
+use crate::slow_nodes::join_prompt_calls;
 use crate::state::{State, log_storage_error};
 use crate::{ExpectedBlob, StoreError};
 use bytes::{Bytes, BytesMut};
 use futures::stream::{self, BoxStream, Fuse, FuturesUnordered};
 use futures::{StreamExt, TryStreamExt, future::join_all};
 use hashfold_model::{
-    Handle, Hash, Map, NodeIndex, NodeList, Object, Position, REPLICA_COUNT, SharedLimit, TenantId,
+    Handle, Hash, Map, NodeIndex, NodeList, Object, Position, REPLICA_COUNT, TenantId,
 };
-use hashfold_store::{BlobWriter, CHUNK_BYTES, Error, Retention, ShardWriter};
-use parking_lot::Mutex;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use hashfold_store::{CHUNK_BYTES, Retention};
+use std::sync::atomic::Ordering::Relaxed;
 use std::{io, sync::Arc, time::Duration};
-use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 const CHUNKS_IN_FLIGHT: usize = 16;
-/// Each upload may have one chunk in flight, and all uploads of a node this many more.
-const SHARED_CHUNK_COUNT: usize = 64;
-/// That chunk, the next one, and the connection's buffer.
+/// A larger blob is passed along a chain, in which each link carries one copy.
+const MAX_FANNED_OUT_BYTES: u64 = 16 << 20;
+/// A chunk in flight, the next one, and the connection's buffer.
 const MIN_STREAM_BYTES: u64 = 3 * CHUNK_BYTES;
 /// Of a blob of unknown size, at most this much is buffered to choose its layout.
 const MAX_LOOKAHEAD_BYTES: u64 = CHUNKS_IN_FLIGHT as u64 * CHUNK_BYTES;
-/// A holder discards an upload that received no chunk for this long.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
 /// No further substitute is asked for space after this long.
-const CHAIN_SELECTION_TIMEOUT: Duration = Duration::from_secs(30);
-/// Each tenant has its share of it.
-const MAX_INCOMING_UPLOAD_COUNT: u64 = 1024;
-/// Each takes a thread. With hundreds of those, a core has no time for heartbeats.
-const CONCURRENT_WRITE_COUNT: usize = 4;
+const HOLDER_SELECTION_TIMEOUT: Duration = Duration::from_secs(30);
 /// From this size of a cluster, only the first replica enters the page cache (journal/imports.md).
 const MIN_DIRECT_WRITE_NODE_COUNT: usize = 16;
-
-pub struct IncomingUploads {
-    uploads: Mutex<Map<UploadId, Arc<IncomingUpload>>>,
-    started_count: AtomicU64,
-    pub write_permits: Semaphore,
-    chunk_permits: Semaphore,
-}
-
-impl Default for IncomingUploads {
-    fn default() -> Self {
-        let write_permits = Semaphore::new(CONCURRENT_WRITE_COUNT);
-        let (uploads, started_count) = Default::default();
-        Self {
-            uploads,
-            started_count,
-            write_permits,
-            chunk_permits: Semaphore::new(SHARED_CHUNK_COUNT),
-        }
-    }
-}
-
-#[derive(Clone)]
-pub enum UploadWriter {
-    Replica(BlobWriter),
-    Shard(ShardWriter),
-}
-
-pub struct IncomingUpload {
-    tenant: TenantId,
-    /// `None` after a storage error. The node then only forwards.
-    pub writer: Mutex<Option<UploadWriter>>,
-    has_successor_failed: AtomicBool,
-    is_active: AtomicBool,
-}
-
-/// Tells the chain to discard the upload, unless it finished.
-pub struct AbortGuard {
-    pub state: Arc<State>,
-    pub upload: UploadId,
-    pub chain: NodeList,
-}
-
-impl Drop for AbortGuard {
-    fn drop(&mut self) {
-        let (state, upload, chain) = (self.state.clone(), self.upload, self.chain.clone());
-        if !chain.is_empty() {
-            self.state.tasks.spawn(async move {
-                join_all(chain.iter().map(|node| state.call(*node, AbortUpload { upload }, 0)))
-                    .await;
-            });
-        }
-    }
-}
 
 /// Regroups a body into chunks of `CHUNK_BYTES`.
 struct ChunkReader<'a> {
@@ -145,6 +86,109 @@ pub fn check_hash(expected: Option<Hash>, handle: Handle) -> Result<Handle, Stor
     }
 }
 
+/// Sends a blob's chunks to the holders of its replicas.
+struct ReplicaSender<'a> {
+    state: &'a Arc<State>,
+    tenant: TenantId,
+    /// The first node of each gets the chunks from this one, and passes them on to the others.
+    chains: Vec<NodeList>,
+    sole_reader: Option<NodeIndex>,
+    fanout: Fanout,
+}
+
+impl<'a> ReplicaSender<'a> {
+    /// A holder sends a small blob to both others itself, which lets it compare them. In a chain, a
+    /// node that lags could not be told from its successor.
+    fn new(
+        state: &'a Arc<State>,
+        tenant: TenantId,
+        position: Position,
+        mut holders: NodeList,
+        is_small: bool,
+    ) -> Self {
+        let is_large_cluster = state.get_view().members().len() >= MIN_DIRECT_WRITE_NODE_COUNT;
+        let sole_reader = holders.first().copied().filter(|_| is_large_cluster);
+        holders.sort_by_key(|node| *node != state.local_index);
+        let (chains, limit) = if is_small && holders.contains(&state.local_index) {
+            let chains = Vec::from_iter(holders.chunks(1).map(NodeList::from_slice));
+            let router = state.create_router();
+            let has_substitutes = Box::new(move |_: &[NodeIndex]| {
+                router.select_substitute(position, &holders).is_some_and(|n| router.is_live(n))
+            });
+            (chains, ReplacementLimit { max_count: 1, has_substitutes })
+        } else {
+            (vec![holders], ReplacementLimit::default())
+        };
+        Self { state, tenant, sole_reader, fanout: Fanout::new(state, &chains, limit), chains }
+    }
+
+    /// Fails if no node has stored the chunk.
+    async fn send_chunk(&self, index: u64, bytes: Bytes) -> Result<(), StoreError> {
+        let (state, upload, size_bytes) = (self.state, self.fanout.upload, bytes.len() as u64);
+        let (mut calls, tenant, sole_reader) = (Vec::new(), self.tenant, self.sole_reader);
+        for (chain_index, chain) in self.chains.iter().enumerate() {
+            let (head, successors, bytes) = (chain[0], chain[1..].into(), bytes.clone());
+            let request =
+                WriteUploadChunk { upload, tenant, successors, sole_reader, index, bytes };
+            calls.push(self.fanout.call_target(chain_index, size_bytes, async move {
+                // A call to this node would copy the chunk.
+                if head == state.local_index {
+                    let write = handle_write_chunk(state.clone(), head, request);
+                    state.tasks.spawn_with_result(write).await.flatten()
+                } else {
+                    state.send_upload_chunk(head, request).await.ok()
+                }
+            }));
+        }
+        join_all(calls).await.into_iter().flatten().next().ok_or(StoreError::Unavailable)
+    }
+
+    /// Returns the number of chunks.
+    async fn send_chunks(
+        &self,
+        mut chunks: BoxStream<'_, Result<Bytes, StoreError>>,
+    ) -> Result<u64, StoreError> {
+        let mut writes = FuturesUnordered::new();
+        let (mut chunk_count, mut permits) = (0, Vec::new());
+        loop {
+            permits.truncate(writes.len());
+            if (permits.len() + 1..CHUNKS_IN_FLIGHT).contains(&writes.len()) {
+                permits.extend(self.state.incoming_uploads.chunk_permits.try_acquire());
+            }
+            let has_capacity = writes.len() <= permits.len();
+            tokio::select! {
+                biased;
+                Some(result) = writes.next() => result?,
+                chunk = chunks.try_next(), if has_capacity => {
+                    let Some(bytes) = chunk? else { break };
+                    writes.push(self.send_chunk(chunk_count, bytes));
+                    chunk_count += 1;
+                }
+            }
+        }
+        writes.try_collect::<()>().await.map(|()| chunk_count)
+    }
+
+    /// Returns the nodes that have synced the blob, with the handle that each has computed.
+    async fn finish_copies(
+        &self,
+        chunk_count: u64,
+        expected_hash: Option<Hash>,
+        position: Position,
+    ) -> Vec<(NodeIndex, Handle)> {
+        let finish_chain = |(index, chain): (usize, &NodeList)| {
+            let (upload, successors) = (self.fanout.upload, chain[1..].into());
+            let request = FinishUpload { upload, successors, chunk_count, expected_hash, position };
+            let call = self.state.call(chain[0], request, chunk_count * CHUNK_BYTES);
+            self.fanout.call_target(index, 0, call)
+        };
+        let replies = join_all(self.chains.iter().enumerate().map(finish_chain)).await;
+        let replies = Vec::from_iter(replies.into_iter().flatten().flatten());
+        self.fanout.record_finished_nodes(&Vec::from_iter(replies.iter().map(|(node, _)| *node)));
+        replies
+    }
+}
+
 impl State {
     /// A striped upload collects a whole row, or its lookahead.
     pub fn estimate_stream_bytes(&self, tenant: TenantId, size_bytes: Option<u64>) -> u64 {
@@ -172,9 +216,9 @@ impl State {
         let mut chunks = stream::iter(first_chunks).map(Ok).chain(reader.into_stream()).boxed();
         let size_bytes = expected.size_bytes.unwrap_or(read_bytes);
         if read_bytes > 0
-            && let Some(location) = self.plan_stripe(grant, position, size_bytes).await
+            && let Some(plan) = self.plan_stripe(grant, position, size_bytes).await
         {
-            return self.store_stripe(grant, location, expected_hash, chunks).await;
+            return self.store_stripe(grant, plan, expected_hash, chunks).await;
         }
         let first_chunk = chunks.try_next().await?.unwrap_or_default();
         if (first_chunk.len() as u64) < CHUNK_BYTES {
@@ -184,56 +228,22 @@ impl State {
             return self.store_objects(grant, vec![(object, position)]).await.map(|()| handle);
         }
 
-        let mut chain = self.select_chain(position, size_bytes).await?;
-        let is_large_cluster = self.get_view().members().len() >= MIN_DIRECT_WRITE_NODE_COUNT;
-        let sole_reader = chain.first().copied().filter(|_| is_large_cluster);
-        chain.sort_by_key(|node| *node != self.local_index);
-        let (&head, successors) = chain.split_first().ok_or(StoreError::Unavailable)?;
-        let successors = NodeList::from_slice(successors);
-        let upload = self.create_upload_id();
-        let mut guard = AbortGuard { state: self.clone(), upload, chain };
+        let mut phases = UploadPhases::new(size_bytes);
+        let (holders, mut bypassed_nodes) =
+            self.select_replica_holders(position, size_bytes).await?;
+        let is_small = expected.size_bytes.is_some_and(|size| size <= MAX_FANNED_OUT_BYTES);
+        let sender = ReplicaSender::new(self, grant.tenant, position, holders, is_small);
+        phases.bypassed_count = bypassed_nodes.len();
+        phases.end_phase("plan");
+        let chunks = stream::iter([Ok(first_chunk)]).chain(chunks).boxed();
+        let chunk_count = sender.send_chunks(chunks).await?;
+        phases.end_phase("send");
+        let replies = sender.finish_copies(chunk_count, expected_hash, position).await;
+        let lagging_nodes = sender.fanout.list_lagging_nodes();
+        drop(sender);
+        phases.replaced_count = lagging_nodes.len();
+        phases.end_phase("sync");
 
-        let mut next_chunk = Some(first_chunk);
-        let mut writes = FuturesUnordered::new();
-        let (mut chunk_count, mut permits) = (0, Vec::new());
-        while let Some(bytes) = next_chunk {
-            let successors = successors.clone();
-            let (tenant, index) = (grant.tenant, chunk_count);
-            let request =
-                WriteUploadChunk { upload, tenant, successors, sole_reader, index, bytes };
-            writes.push(async move {
-                // A call to this node would copy the chunk.
-                if head == self.local_index {
-                    let write = handle_write_chunk(self.clone(), head, request);
-                    self.tasks
-                        .spawn_with_result(write)
-                        .await
-                        .flatten()
-                        .ok_or(StoreError::Unavailable)
-                } else {
-                    self.send_upload_chunk(head, request).await
-                }
-            });
-            chunk_count += 1;
-            next_chunk = loop {
-                permits.truncate(writes.len());
-                if (permits.len() + 1..CHUNKS_IN_FLIGHT).contains(&writes.len()) {
-                    permits.extend(self.incoming_uploads.chunk_permits.try_acquire());
-                }
-                let has_capacity = writes.len() <= permits.len();
-                tokio::select! {
-                    biased;
-                    Some(result) = writes.next() => result?,
-                    chunk = chunks.try_next(), if has_capacity => break chunk?,
-                }
-            };
-        }
-        writes.try_collect::<()>().await?;
-        drop(permits);
-
-        let request = FinishUpload { upload, successors, chunk_count, expected_hash, position };
-        let replies = self.call(head, request, chunk_count * CHUNK_BYTES).await.unwrap_or_default();
-        guard.chain.retain(|node| replies.iter().all(|(finished, _)| finished != node));
         let &(_, handle) = replies.first().ok_or(StoreError::Unavailable)?;
         // Each node hashed what it received, so a difference means damage on the way.
         if replies.iter().any(|(_, other)| *other != handle) {
@@ -242,43 +252,71 @@ impl State {
         check_hash(expected_hash, handle)?;
         let holders = replies.iter().map(|(node, _)| *node).collect();
         let offers = Arc::new([Offer::from_new_copies(handle, position, holders)]);
-        self.store_offers(grant, offers, &Map::default(), upload_start).await.map(|()| handle)
+        bypassed_nodes.extend(lagging_nodes);
+        self.store_offers_bypassing(grant, offers, &Map::default(), upload_start, &bypassed_nodes)
+            .await?;
+        phases.end_phase("record");
+        Ok(handle)
     }
 
-    /// The first nodes in the order of `position` that have space for `size_bytes`. The body is read
-    /// once, so no substitute can step in after every node of the chain has run out of space.
-    async fn select_chain(
+    /// Returns the holders for a blob of `size_bytes`, and the lagging nodes that were passed over.
+    async fn select_replica_holders(
         &self,
         position: Position,
         size_bytes: u64,
-    ) -> Result<NodeList, StoreError> {
+    ) -> Result<(NodeList, NodeList), StoreError> {
+        let (mut holders, mut bypassed_nodes) =
+            self.survey_holders(position, size_bytes, true).await;
+        if holders.len() < REPLICA_COUNT && !bypassed_nodes.is_empty() {
+            (holders, bypassed_nodes) = self.survey_holders(position, size_bytes, false).await;
+        }
+        // Fewer copies would take space and never be acknowledged.
+        let is_sufficient = holders.len() >= self.create_router().get_required_count(holders.len());
+        is_sufficient.then_some((holders, bypassed_nodes)).ok_or(StoreError::Unavailable)
+    }
+
+    /// The first nodes in the order of `position` that have space for `size_bytes`. The body is read
+    /// once, so no substitute can step in after all of them have run out of space.
+    async fn survey_holders(
+        &self,
+        position: Position,
+        size_bytes: u64,
+        may_bypass: bool,
+    ) -> (NodeList, NodeList) {
         let router = self.create_router();
         let mut candidates = router.select_write_targets(position);
         if candidates.is_empty() {
             candidates.extend(router.select_substitute(position, &[]));
         }
-        let (mut chain, mut tried_nodes) = (NodeList::new(), candidates.clone());
-        let deadline = Instant::now() + CHAIN_SELECTION_TIMEOUT;
+        let (mut holders, mut tried_nodes) = (NodeList::new(), candidates.clone());
+        let mut bypassed_nodes = NodeList::new();
+        let deadline = Instant::now() + HOLDER_SELECTION_TIMEOUT;
         while !candidates.is_empty() && Instant::now() < deadline {
             let check_space = async |node: NodeIndex| match node == self.local_index {
-                true => (node, Some(self.can_store_blob(size_bytes))),
-                false => (node, self.call(node, CheckSpace { size_bytes }, 0).await),
+                true => self.can_store_blob(size_bytes).then_some(Readiness::Ready),
+                false => self.call(node, CheckSpace { size_bytes }, 0).await,
             };
-            for (node, has_space) in join_all(candidates.drain(..).map(check_space)).await {
-                if has_space == Some(true) {
-                    chain.push(node);
+            let calls = Vec::from_iter(candidates.iter().copied().map(check_space));
+            let may_bypass = may_bypass && bypassed_nodes.len() < REPLICA_COUNT - 1;
+            let replies = match may_bypass && calls.len() == REPLICA_COUNT {
+                true => join_prompt_calls(calls).await,
+                false => join_all(calls).await.into_iter().map(Some).collect(),
+            };
+            for (node, reply) in candidates.drain(..).zip(replies) {
+                match reply.unwrap_or(Some(Readiness::Lagging)) {
+                    Some(Readiness::Lagging) if may_bypass => bypassed_nodes.push(node),
+                    Some(Readiness::Ready | Readiness::Lagging) => holders.push(node),
+                    Some(Readiness::NoSpace) | None => {}
                 }
             }
-            while chain.len() + candidates.len() < REPLICA_COUNT
+            while holders.len() + candidates.len() < REPLICA_COUNT
                 && let Some(node) = router.select_substitute(position, &tried_nodes)
             {
                 tried_nodes.push(node);
                 candidates.push(node);
             }
         }
-        // Fewer copies would take space and never be acknowledged.
-        let is_sufficient = chain.len() >= router.get_required_count(chain.len());
-        is_sufficient.then_some(chain).ok_or(StoreError::Unavailable)
+        (holders, bypassed_nodes)
     }
 
     /// Puts the blob `hash`, which consists of `body`, into the disk cache.
@@ -299,11 +337,7 @@ impl State {
         log_storage_error(writer.finish(Some(hash), Retention::Cached).await).map(drop)
     }
 
-    pub fn can_store_blob(&self, size_bytes: u64) -> bool {
-        self.is_voter() && self.store.has_space_for(size_bytes)
-    }
-
-    async fn send_upload_chunk(
+    pub(super) async fn send_upload_chunk(
         &self,
         node: NodeIndex,
         request: WriteUploadChunk,
@@ -322,131 +356,4 @@ impl State {
         hasher.finalize_xof().fill(&mut bytes);
         UploadId::from_le_bytes(bytes)
     }
-
-    pub fn open_upload(
-        self: &Arc<Self>,
-        id: UploadId,
-        tenant: TenantId,
-        create_writer: impl FnOnce() -> hashfold_store::Result<UploadWriter>,
-    ) -> Option<Arc<IncomingUpload>> {
-        let mut uploads = self.incoming_uploads.uploads.lock();
-        if let Some(upload) = uploads.get(&id) {
-            upload.is_active.store(true, Relaxed);
-            return Some(upload.clone());
-        }
-        let mut counts = Map::from_iter([(tenant, 0)]);
-        uploads.values().for_each(|upload| *counts.entry(upload.tenant).or_default() += 1);
-        let limit =
-            SharedLimit { capacity: MAX_INCOMING_UPLOAD_COUNT, tenant_count: counts.len() as u64 };
-        if !limit.admits(&counts, tenant, 1) {
-            return None;
-        }
-        let writer = self.is_voter().then(create_writer);
-        let upload = Arc::new(IncomingUpload {
-            tenant,
-            writer: Mutex::new(writer.and_then(log_storage_error)),
-            has_successor_failed: AtomicBool::new(false),
-            is_active: AtomicBool::new(true),
-        });
-        uploads.insert(id, upload.clone());
-        let (state, weak_upload) = (self.clone(), Arc::downgrade(&upload));
-        self.tasks.spawn(async move {
-            while weak_upload.upgrade().is_some_and(|upload| upload.is_active.swap(false, Relaxed))
-            {
-                tokio::time::sleep(IDLE_TIMEOUT).await;
-            }
-            state.close_upload(id);
-        });
-        Some(upload)
-    }
-
-    pub fn close_upload(&self, id: UploadId) -> Option<Arc<IncomingUpload>> {
-        self.incoming_uploads.uploads.lock().remove(&id)
-    }
-}
-
-impl IncomingUpload {
-    /// The next node of the chain and its own successors, unless it has failed.
-    fn find_successor(&self, successors: &[NodeIndex]) -> Option<(NodeIndex, NodeList)> {
-        let (next, rest) = successors.split_first()?;
-        (!self.has_successor_failed.load(Relaxed)).then(|| (*next, rest.into()))
-    }
-}
-
-pub async fn handle_check_space(
-    state: Arc<State>,
-    _sender: NodeIndex,
-    request: CheckSpace,
-) -> Option<bool> {
-    Some(state.can_store_blob(request.size_bytes))
-}
-
-pub async fn handle_write_chunk(
-    state: Arc<State>,
-    _sender: NodeIndex,
-    request: WriteUploadChunk,
-) -> Option<()> {
-    let create_writer = || {
-        let writer = match request.sole_reader.is_some_and(|node| node != state.local_index) {
-            true => state.store.create_direct_blob_writer(),
-            false => state.store.create_blob_writer(None),
-        };
-        writer.map(UploadWriter::Replica)
-    };
-    let upload = state.open_upload(request.upload, request.tenant, create_writer)?;
-    let forward_chunk = async {
-        let (next, successors) = upload.find_successor(&request.successors)?;
-        let request = WriteUploadChunk { successors, bytes: request.bytes.clone(), ..request };
-        let result = state.send_upload_chunk(next, request).await;
-        upload.has_successor_failed.fetch_or(result.is_err(), Relaxed);
-        result.ok()
-    };
-    let write_chunk = async {
-        let _permit = state.incoming_uploads.write_permits.acquire().await;
-        let UploadWriter::Replica(writer) = upload.writer.lock().clone()? else { return None };
-        let (index, bytes) = (request.index, request.bytes.clone());
-        let result = state.tasks.run_blocking(move || writer.write_chunk(index, bytes)).await;
-        if result.is_err() {
-            *upload.writer.lock() = None;
-        }
-        log_storage_error(result)
-    };
-    let (forwarded, written) = futures::join!(forward_chunk, write_chunk);
-    forwarded.or(written)
-}
-
-pub async fn handle_finish(
-    state: Arc<State>,
-    _sender: NodeIndex,
-    request: FinishUpload,
-) -> Option<Vec<(NodeIndex, Handle)>> {
-    let upload = state.close_upload(request.upload)?;
-    let size_bytes = request.chunk_count.checked_mul(CHUNK_BYTES)?;
-    let finish_successors = async {
-        let (next, successors) = upload.find_successor(&request.successors)?;
-        state.call(next, FinishUpload { successors, ..request.clone() }, size_bytes).await
-    };
-    let finish_locally = async {
-        let UploadWriter::Replica(writer) = upload.writer.lock().take()? else { return None };
-        // The writer detects a gap, but not a missing tail.
-        writer.has_chunk(request.chunk_count.checked_sub(1)?).then_some(())?;
-        match writer.finish(request.expected_hash, Retention::Durable(request.position)).await {
-            // Nothing was stored. The uploading node reports the mismatch.
-            Err(Error::HashMismatch { actual, .. }) => {
-                Some(Handle { kind: hashfold_model::Kind::Blob, size: 0, hash: actual })
-            }
-            result => log_storage_error(result),
-        }
-    };
-    let (replies, handle) = futures::join!(finish_successors, finish_locally);
-    let reply = handle.map(|handle| (state.local_index, handle));
-    Some(reply.into_iter().chain(replies.into_iter().flatten()).collect())
-}
-
-pub async fn handle_abort(
-    state: Arc<State>,
-    _sender: NodeIndex,
-    request: AbortUpload,
-) -> Option<()> {
-    state.close_upload(request.upload).map(drop)
 }

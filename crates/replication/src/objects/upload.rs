@@ -3,7 +3,9 @@
 use super::{Grant, GrantState, ObjectRecord, Offer};
 use crate::WriteBarrier;
 use crate::{LocateError, StoreError, state::State};
-use hashfold_model::{Handle, Hash, Kind, Location, Map, Object, Position, TenantId, Tree};
+use hashfold_model::{
+    Handle, Hash, Kind, Location, Map, NodeIndex, Object, Position, TenantId, Tree,
+};
 use std::sync::Arc;
 use tokio::time::Instant;
 
@@ -111,8 +113,20 @@ impl State {
         trees: &Map<Hash, Tree>,
         upload_start: Option<Instant>,
     ) -> Result<(), StoreError> {
+        self.store_offers_bypassing(grant, offers, trees, upload_start, &[]).await
+    }
+
+    /// See [`Self::replicate_bypassing`].
+    pub(super) async fn store_offers_bypassing(
+        self: &Arc<Self>,
+        grant: &Grant,
+        offers: Arc<[Offer]>,
+        trees: &Map<Hash, Tree>,
+        upload_start: Option<Instant>,
+        bypassed_nodes: &[NodeIndex],
+    ) -> Result<(), StoreError> {
         let confirmed_at = Instant::now();
-        let acknowledgements = self.replicate_objects(offers.clone()).await;
+        let acknowledgements = self.replicate_bypassing(offers.clone(), bypassed_nodes).await;
         let locations = offers.iter().enumerate().map(|(index, offer)| {
             let holders = acknowledgements.get_holders(index)?.clone();
             Some(Location { handle: offer.handle, holders })

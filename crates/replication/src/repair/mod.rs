@@ -19,6 +19,7 @@
 mod changes;
 mod confirmation;
 mod damage;
+mod deferral;
 mod handoff_survey;
 mod missing;
 mod objects;
@@ -74,6 +75,7 @@ pub struct RepairState {
     object_handoff: Handoff,
     repair_request: Notify,
     operator_request: Notify,
+    deferred_handoffs: deferral::DeferredHandoffs,
     changes: Mutex<Changes>,
     /// The last view whose changes are in `changes`.
     watched_view_version: AtomicU64,
@@ -178,6 +180,7 @@ pub fn start_tasks(state: &Arc<State>) {
     state.tasks.spawn(watch_view(state.clone()));
     state.tasks.spawn(run_repairs(state.clone()));
     state.tasks.spawn(request_delayed_handoffs(state.clone()));
+    state.tasks.spawn(deferral::run_deferred_handoffs(state.clone()));
     state.tasks.spawn(run_handoffs(
         state.clone(),
         |repair| &repair.record_handoff,

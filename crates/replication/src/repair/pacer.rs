@@ -1,5 +1,6 @@
 //! Limits the average rate of one background task.
 
+use super::RepairState;
 use super::changes::RepairPlan;
 use crate::state::State;
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
@@ -10,6 +11,18 @@ const BUSY_RATE_DIVISOR: u32 = 8;
 /// The same after a loss of data, when a further failure may lose the last copy.
 const URGENT_BUSY_RATE_DIVISOR: u32 = 2;
 const MAX_BUSY_PAUSE: Duration = Duration::from_secs(10);
+
+impl RepairState {
+    /// Whether a job has used the node since the last call, or during the second before that.
+    pub(super) fn has_foreground_work(&self) -> bool {
+        // All callers share the deadline, since only one of them sees the flag.
+        let (mut busy_until, now) = (self.busy_until.lock(), Instant::now());
+        if self.is_busy.swap(false, Relaxed) {
+            *busy_until = Some(now + Duration::from_secs(1));
+        }
+        busy_until.is_some_and(|time| time > now)
+    }
+}
 
 pub struct Pacer {
     next_start: Instant,
@@ -39,12 +52,7 @@ impl Pacer {
             sleep_until(self.next_start).await;
         }
         let now = Instant::now();
-        // All pacers share the deadline, since only one of them sees the flag.
-        let mut busy_until = state.repair.busy_until.lock();
-        if state.repair.is_busy.swap(false, Relaxed) {
-            *busy_until = Some(now + Duration::from_secs(1));
-        }
-        self.is_busy = busy_until.is_some_and(|time| time > now);
+        self.is_busy = state.repair.has_foreground_work();
         let divisor = if self.is_busy { self.busy_rate_divisor.into() } else { 1 };
         let bytes_per_second = (state.options.repair_bytes_per_second / divisor).max(1);
         self.next_start =

@@ -109,9 +109,9 @@ impl State {
                 log_storage_error(self.run_blocking(read).await)??
             }
         };
-        let sender = ShardSender::new(self, REPAIR_TENANT, targets);
+        let sender = ShardSender::new(self, REPAIR_TENANT, &stripe, targets, Default::default());
         for row in (0..stripe.count_rows()).take_while(|_| sender.count_targets() > 0) {
-            let _permit = self.stripes.sending_permits.acquire().await;
+            let permits = sender.reserve_row().await;
             let mut cells = match reader.as_ref().filter(|_| can_copy) {
                 Some(reader) => self.copy_cells(reader, row, &indexes).await,
                 None => None,
@@ -120,7 +120,7 @@ impl State {
                 cells = self.rebuild_cells(stripe, reader.as_ref(), &hashes, row).await;
             }
             let cells = cells?;
-            sender.send_row(row, |index| cells[&index].clone()).await;
+            sender.send_row(row, permits, move |index| cells[&index].clone()).await;
         }
         Some(sender.finish_shards(stripe, &hashes).await)
     }

@@ -59,6 +59,8 @@ pub struct Parts {
     /// The code and the index of each.
     pub shards: SmallVec<[(StripeCode, u8); 1]>,
     pub has_space_for_shard: bool,
+    /// See [`crate::state::State::is_lagging`].
+    pub is_lagging: bool,
 }
 
 #[derive(Serialize, Deserialize)]

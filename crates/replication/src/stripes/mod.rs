@@ -33,8 +33,8 @@ use std::sync::atomic::AtomicU64;
 use std::{collections::BTreeMap, sync::Arc};
 use tokio::sync::Semaphore;
 
-/// These bound a node's memory for cells, at 16 MiB a row.
-const MAX_SENT_ROW_COUNT: usize = 8;
+/// These bound a node's memory for cells, at 1 MiB a cell and 16 MiB a row.
+const MAX_SENT_CELL_COUNT: usize = 128;
 const MAX_READ_ROW_COUNT: usize = 6;
 
 /// A stripe, and the node that probably has each shard.
@@ -68,7 +68,7 @@ impl Default for StripeState {
             new_hashes: Mutex::default(),
             restarted_nodes: Mutex::default(),
             scanned_view_version: AtomicU64::new(0),
-            sending_permits: Arc::new(Semaphore::new(MAX_SENT_ROW_COUNT)),
+            sending_permits: Arc::new(Semaphore::new(MAX_SENT_CELL_COUNT)),
             reading_permits: Semaphore::new(MAX_READ_ROW_COUNT),
         }
     }

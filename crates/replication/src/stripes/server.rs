@@ -84,6 +84,7 @@ async fn handle_find_parts(
             has_virtual_copy: state.has_virtual_copy(&stripe.handle.hash),
             shards: shards.iter().map(|shard| (shard.stripe.code, shard.index)).collect(),
             has_space_for_shard: state.can_store_blob(stripe.get_shard_bytes()),
+            is_lagging: state.is_lagging(),
         }
     };
     Some(

@@ -3,6 +3,7 @@
 use super::StripeLocation;
 use super::messages::{FindParts, Parts};
 use crate::objects::ObjectRecord;
+use crate::slow_nodes::join_prompt_calls;
 use crate::state::State;
 use futures::future::join_all;
 use hashfold_model::{ClusterView, Hash, Member, NodeIndex, NodeList, Set, Stripe, StripeCode};
@@ -27,6 +28,8 @@ pub struct StripeSurvey {
     targets: NodeList,
     /// They are no targets.
     pub excluded_nodes: NodeList,
+    /// For a new blob: a node that lags or answers late is no target, as many as the code has parity shards.
+    pub bypasses_lagging_nodes: bool,
     /// Further nodes that may have a part.
     hints: NodeList,
 }
@@ -40,8 +43,17 @@ pub struct Assignment {
 
 impl StripeSurvey {
     pub fn new(location: StripeLocation) -> Self {
-        let (parts, silent_nodes, targets, excluded_nodes, hints) = Default::default();
-        Self { location, parts, silent_nodes, targets, excluded_nodes, hints }
+        let (parts, silent_nodes, targets, excluded_nodes, bypasses_lagging_nodes, hints) =
+            Default::default();
+        Self {
+            location,
+            parts,
+            silent_nodes,
+            targets,
+            excluded_nodes,
+            bypasses_lagging_nodes,
+            hints,
+        }
     }
 
     /// `default_code` is for a blob that has never been striped.
@@ -223,6 +235,19 @@ impl StripeSurvey {
         Some(Assignment { location, missing_indexes })
     }
 
+    fn may_bypass_node(&self) -> bool {
+        let bypassed_count = self.excluded_nodes.len() + self.silent_nodes.len();
+        self.bypasses_lagging_nodes
+            && bypassed_count < self.location.stripe.code.parity_count.into()
+    }
+
+    fn record_parts(&mut self, node: NodeIndex, parts: Parts, local_index: NodeIndex) {
+        if parts.is_lagging && node != local_index && self.may_bypass_node() {
+            self.excluded_nodes.push(node);
+        }
+        self.parts.insert(node, parts);
+    }
+
     /// Chooses the targets by the answers so far, and returns the nodes that are still to be asked.
     fn plan_round(&mut self, view: &ClusterView, local_index: NodeIndex) -> NodeList {
         let Stripe { code, position, .. } = self.location.stripe;
@@ -278,11 +303,15 @@ impl State {
                     timeout(CALL_TIMEOUT, call).await.ok().flatten()
                 });
             }
-            for ((node, offsets), reply) in queries.into_iter().zip(join_all(calls).await) {
+            let replies = match offsets.iter().all(|offset| surveys[*offset].may_bypass_node()) {
+                true => join_prompt_calls(calls).await.into_iter().map(Option::flatten).collect(),
+                false => join_all(calls).await,
+            };
+            for ((node, offsets), reply) in queries.into_iter().zip(replies) {
                 let mut answers = reply.into_iter().flatten();
                 for offset in offsets {
                     match answers.next() {
-                        Some(parts) => _ = surveys[offset].parts.insert(node, parts),
+                        Some(parts) => surveys[offset].record_parts(node, parts, self.local_index),
                         None => surveys[offset].silent_nodes.push(node),
                     }
                 }

@@ -2,8 +2,8 @@
 //!
 //! The failure of another holder is noticed by the holders of the blob's record (`repair/missing.rs`).
 
-use super::StripeStatus;
 use super::reconciliation::is_exposed;
+use super::{StripeLocation, StripeStatus};
 use crate::objects::ObjectRecord;
 use crate::repair::{Pacer, ReplicaScanner};
 use crate::state::State;
@@ -174,14 +174,16 @@ pub async fn check_new_shards(state: Arc<State>) {
             for (&hash, record) in hashes.iter().zip(records) {
                 let record = record.filter(|record| !state.is_revoked(hash, record));
                 let location = record.and_then(|record| record.locate_stripe(hash));
-                let is_settled = |shard: &Shard| {
-                    location.as_ref().is_some_and(|location| {
+                let is_recorded = |location: &StripeLocation| {
+                    state.store.find_shards(&hash).iter().all(|shard| {
                         location.holders.get(usize::from(shard.index)) == Some(&state.local_index)
-                            && state.is_shard_holder(&view, &location.stripe)
                     })
                 };
-                if !state.store.find_shards(&hash).iter().all(is_settled) {
-                    state.stripes.queue.lock().insert_blob(hash, StripeStatus::Unchecked);
+                match location.filter(is_recorded) {
+                    _ if state.store.find_shards(&hash).is_empty() => {}
+                    Some(location) if state.is_shard_holder(&view, &location.stripe) => {}
+                    Some(_) => state.repair.request_shard_handoff(hash),
+                    None => state.stripes.queue.lock().insert_blob(hash, StripeStatus::Unchecked),
                 }
             }
         }

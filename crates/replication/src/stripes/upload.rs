@@ -1,28 +1,37 @@
 //! Stripes a blob while its bytes arrive.
 //!
-//! The body is read once. The shard of a holder that fails midway is rebuilt afterwards, and if the
-//! stripe cannot be made full, the blob gets replicas.
+//! The body is read once. The shard of a holder that fails or lags midway is rebuilt afterwards, and
+//! if the stripe cannot be made full, the blob gets replicas.
 
 use super::coding::{encode_row, split_chunks};
 use super::messages::CacheBlob;
-use super::sender::ShardSender;
+use super::sender::{CellPermits, ShardSender};
 use super::{StripeLocation, StripeSurvey};
-use crate::objects::{ObjectRecord, check_hash};
+use crate::objects::{ObjectRecord, ReplacementLimit, UploadPhases, check_hash};
 use crate::state::{State, log_storage_error};
 use crate::{Grant, GrantState, StoreError};
 use bytes::Bytes;
 use futures::stream::{self, BoxStream, FuturesUnordered};
-use futures::{StreamExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use hashfold_model::chunks::{combine_hashes, hash_subtree};
 use hashfold_model::{
-    CHUNK_BYTES, Handle, Hash, Kind, Layout, Map, Member, Object, Position, Stripe, StripeCode,
-    TenantId,
+    CHUNK_BYTES, Handle, Hash, Kind, Layout, Map, Member, NodeIndex, NodeList, Object, Position,
+    Stripe, StripeCode, TenantId,
 };
 use hashfold_store::{BlobWriter, ChunkHashes, Retention};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, sync::Arc};
 
-const ROWS_IN_FLIGHT: usize = 2;
+const CONCURRENT_BLOB_COUNT: usize = 8;
+
+/// The holders of a blob that is about to be striped.
+pub struct StripePlan {
+    /// Its stripe has no hash yet.
+    location: StripeLocation,
+    /// The nodes that were passed over as slow or silent.
+    bypassed_nodes: NodeList,
+    phases: UploadPhases,
+}
 
 /// What the rows of one upload share.
 struct StripeUpload {
@@ -35,7 +44,13 @@ struct StripeUpload {
 }
 
 impl StripeUpload {
-    async fn store_row(self: Arc<Self>, state: &State, row: u64, chunks: Vec<Bytes>) -> Option<()> {
+    async fn store_row(
+        self: Arc<Self>,
+        state: &State,
+        row: u64,
+        chunks: Vec<Bytes>,
+        permits: CellPermits,
+    ) -> Option<()> {
         let (code, row_bytes) = (self.code, chunks.iter().map(Bytes::len).sum());
         let encode = move || {
             let cells = encode_row(code, row, chunks)?;
@@ -58,8 +73,9 @@ impl StripeUpload {
                 *upload.cache_writer.lock() = None;
             }
         });
-        let send_cells = self.sender.send_row(row, |index| cells[usize::from(index)].clone());
-        futures::join!(send_cells, write_cache);
+        // The chunks share the cells' memory, which the permits cover only until it is sent.
+        write_cache.await;
+        self.sender.send_row(row, permits, move |index| cells[usize::from(index)].clone()).await;
         let is_recoverable = self.sender.count_targets() >= code.data_count.into()
             || self.cache_writer.lock().is_some();
         is_recoverable.then_some(())
@@ -68,13 +84,13 @@ impl StripeUpload {
 
 impl State {
     /// The holders for a new blob of about `size_bytes`, if it is to be striped and enough nodes have
-    /// space. The stripe has no hash yet.
+    /// space.
     pub async fn plan_stripe(
         &self,
         grant: &Grant,
         position: Position,
         size_bytes: u64,
-    ) -> Option<StripeLocation> {
+    ) -> Option<StripePlan> {
         let code = self.select_stripe_code(size_bytes, grant)?;
         let handle = Handle { kind: Kind::Blob, size: size_bytes, hash: Hash::default() };
         let location = StripeLocation {
@@ -86,14 +102,67 @@ impl State {
         if self.get_view().can_hold_stripe(code, is_fast_holder) {
             survey.excluded_nodes = slow_nodes;
         }
-        Some(self.survey_stripe(survey).await.assign_shards()?.location)
+        let (mut phases, mut prompt_survey) = (UploadPhases::new(size_bytes), survey.clone());
+        prompt_survey.bypasses_lagging_nodes = true;
+        let prompt_survey = self.survey_stripe(prompt_survey).await;
+        let survey = match prompt_survey.assign_shards() {
+            Some(_) => prompt_survey,
+            None => self.survey_stripe(survey).await,
+        };
+        let location = survey.assign_shards()?.location;
+        let bypassed_nodes =
+            NodeList::from_iter(survey.excluded_nodes.into_iter().chain(survey.silent_nodes));
+        phases.bypassed_count = bypassed_nodes.len();
+        phases.end_phase("plan");
+        Some(StripePlan { location, bypassed_nodes, phases })
+    }
+
+    /// Unless the code has one parity shard, the upload still tolerates a failure afterwards.
+    fn create_replacement_limit(
+        &self,
+        code: StripeCode,
+        bypassed_nodes: NodeList,
+    ) -> ReplacementLimit {
+        let views = self.view.clone();
+        let has_substitutes = Box::new(move |nodes: &[NodeIndex]| {
+            views.borrow().can_hold_stripe(code, |member| {
+                let is_passed_over =
+                    nodes.iter().chain(&bypassed_nodes).any(|n| *n == member.index);
+                member.can_hold_replicas() && !is_passed_over
+            })
+        });
+        ReplacementLimit { max_count: usize::from(code.parity_count).max(2) - 1, has_substitutes }
+    }
+
+    /// Makes the stripe full although only `synced_nodes` have their shards. `slow_nodes` are not even
+    /// asked, unless no others can take the missing shards.
+    async fn replace_holders(
+        self: &Arc<Self>,
+        location: &StripeLocation,
+        synced_nodes: &[NodeIndex],
+        slow_nodes: NodeList,
+    ) -> Option<StripeLocation> {
+        let mut survey = StripeSurvey::new(location.clone());
+        let failed_nodes = location.holders.iter().copied();
+        survey
+            .excluded_nodes
+            .extend(failed_nodes.filter(|n| !synced_nodes.contains(n) && !slow_nodes.contains(n)));
+        if !slow_nodes.is_empty() {
+            let mut survey = survey.clone();
+            survey.excluded_nodes.extend_from_slice(&slow_nodes);
+            survey.silent_nodes = slow_nodes;
+            if let Some(location) = self.complete_stripe(survey, false).await {
+                return Some(location);
+            }
+        }
+        self.complete_stripe(survey, false).await
     }
 
     /// Stores the blob that consists of `chunks`, of which there is at least one, and records `grant`.
     pub async fn store_stripe(
         self: &Arc<Self>,
         grant: &Grant,
-        mut location: StripeLocation,
+        StripePlan { mut location, mut bypassed_nodes, mut phases }: StripePlan,
         expected_hash: Option<Hash>,
         chunks: BoxStream<'_, Result<Bytes, StoreError>>,
     ) -> Result<Handle, StoreError> {
@@ -107,7 +176,9 @@ impl State {
             sender: ShardSender::new(
                 self,
                 grant.tenant,
+                &location.stripe,
                 (0..).zip(location.holders.clone()).collect(),
+                self.create_replacement_limit(code, bypassed_nodes.clone()),
             ),
             cache_writer: Mutex::new(cache_writer.and_then(log_storage_error)),
             chunk_hashes: Mutex::default(),
@@ -115,6 +186,7 @@ impl State {
         let hashes = self.send_rows(&upload, chunks).await?;
         let handle = check_hash(expected_hash, hashes.handle())?;
         location.stripe.handle = handle;
+        phases.end_phase("send");
 
         let record = ObjectRecord::without_placement(handle).with_grant(grant);
         if let Some(stored) = self.find_full_stripe(grant.tenant, handle.hash).await
@@ -130,17 +202,20 @@ impl State {
         };
         let (synced_nodes, _) =
             futures::join!(upload.sender.finish_shards(location.stripe, &hashes), finish_cache);
-        let mut survey = StripeSurvey::new(location.clone());
-        survey
-            .excluded_nodes
-            .extend(location.holders.iter().copied().filter(|n| !synced_nodes.contains(n)));
-        let full_location = match survey.excluded_nodes.is_empty() {
+        let lagging_nodes = upload.sender.fanout.list_lagging_nodes();
+        drop(upload);
+        phases.replaced_count = lagging_nodes.len();
+        phases.end_phase("sync");
+        bypassed_nodes.extend(lagging_nodes);
+        let full_location = match synced_nodes.len() == location.holders.len() {
             true => Some(location.clone()),
-            false => self.complete_stripe(survey, false).await,
+            false => self.replace_holders(&location, &synced_nodes, bypassed_nodes).await,
         };
+        phases.end_phase("rebuild");
         if let Some(location) = full_location
             && self.commit_stripe(location, record).await.is_ok()
         {
+            phases.end_phase("record");
             if home != self.local_index {
                 let state = self.clone();
                 self.tasks
@@ -175,15 +250,20 @@ impl State {
             let Handle { kind, size, .. } = object.handle();
             kind == Kind::Blob && grant.select_layout(&policy, size) == Layout::Stripes
         }));
-        for (blob, position) in blobs {
+        let stripe_blob = |(blob, position): (Object, Position)| async move {
             let Handle { size, hash, .. } = blob.handle();
-            let Some(location) = self.plan_stripe(grant, position, size).await else {
-                objects.push((blob, position));
-                continue;
+            let Some(plan) = self.plan_stripe(grant, position, size).await else {
+                return Ok::<_, StoreError>(Some((blob, position)));
             };
             let chunks = blob.bytes().chunks(CHUNK_BYTES as usize);
             let chunks = Vec::from_iter(chunks.map(|chunk| Ok(blob.bytes().slice_ref(chunk))));
-            self.store_stripe(grant, location, Some(hash), stream::iter(chunks).boxed()).await?;
+            self.store_stripe(grant, plan, Some(hash), stream::iter(chunks).boxed()).await?;
+            Ok(None)
+        };
+        let mut results =
+            stream::iter(blobs).map(stripe_blob).buffer_unordered(CONCURRENT_BLOB_COUNT);
+        while let Some(unstriped_blob) = results.try_next().await? {
+            objects.extend(unstriped_blob);
         }
         Ok(objects)
     }
@@ -201,13 +281,12 @@ impl State {
             let (state, upload, row) =
                 (self.clone(), upload.clone(), size / upload.code.get_row_bytes());
             size += chunks.iter().map(|chunk| chunk.len() as u64).sum::<u64>();
-            let permit = self.stripes.sending_permits.clone().acquire_owned().await;
+            let permits = upload.sender.reserve_row().await;
             writes.push(self.tasks.spawn_with_result(async move {
-                let _permit = permit;
-                upload.store_row(&state, row, chunks).await
+                upload.store_row(&state, row, chunks, permits).await
             }));
-            if writes.len() == ROWS_IN_FLIGHT {
-                check_write(writes.next().await.flatten())?;
+            while let Some(Some(result)) = writes.next().now_or_never() {
+                check_write(result)?;
             }
         }
         writes.map(check_write).try_collect::<()>().await?;

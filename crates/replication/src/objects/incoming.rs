@@ -1,0 +1,239 @@
+//! Receives the replicas and shards that other nodes' uploads send.
+
+use super::fanout::PeerMeters;
+use crate::messages::{
+    AbortUpload, CheckSpace, FinishUpload, Readiness, UploadId, WriteUploadChunk,
+};
+use crate::state::{State, log_storage_error};
+use hashfold_model::{Handle, Map, NodeIndex, NodeList, SharedLimit, TenantId};
+use hashfold_store::{BlobWriter, CHUNK_BYTES, Error, Retention, ShardWriter};
+use parking_lot::Mutex;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+use tokio::sync::Semaphore;
+use tokio::time::Instant;
+
+/// Each upload may have one chunk in flight, and all uploads of a node this many more.
+const SHARED_CHUNK_COUNT: usize = 64;
+/// A holder discards an upload that received no chunk for this long.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
+/// Each tenant has its share of it.
+const MAX_INCOMING_UPLOAD_COUNT: u64 = 1024;
+/// Each takes a thread. With hundreds of those, a core has no time for heartbeats.
+const CONCURRENT_WRITE_COUNT: usize = 4;
+const REMEMBERED_ABORT_COUNT: usize = 4096;
+/// A node reports itself as lagging for this multiple of the lag for which an upload gave it up.
+const LAG_PERIOD_FACTOR: u32 = 4;
+const MAX_LAG_PERIOD: Duration = Duration::from_secs(10);
+
+pub struct IncomingUploads {
+    uploads: Mutex<Map<UploadId, Arc<IncomingUpload>>>,
+    /// The latest last, each with its lag. An abort may overtake chunks, which must not start a new copy.
+    aborted_uploads: Mutex<VecDeque<(UploadId, Option<Duration>)>>,
+    lagging_until: Mutex<Option<Instant>>,
+    pub(super) started_count: AtomicU64,
+    pub(super) peer_meters: PeerMeters,
+    pub write_permits: Semaphore,
+    pub(super) chunk_permits: Semaphore,
+}
+
+impl Default for IncomingUploads {
+    fn default() -> Self {
+        let write_permits = Semaphore::new(CONCURRENT_WRITE_COUNT);
+        let (uploads, aborted_uploads, lagging_until, started_count, peer_meters) =
+            Default::default();
+        Self {
+            uploads,
+            aborted_uploads,
+            lagging_until,
+            started_count,
+            peer_meters,
+            write_permits,
+            chunk_permits: Semaphore::new(SHARED_CHUNK_COUNT),
+        }
+    }
+}
+
+impl IncomingUploads {
+    fn record_lag(&self, lag: Option<Duration>) {
+        let period = lag.map(|lag| lag.saturating_mul(LAG_PERIOD_FACTOR).min(MAX_LAG_PERIOD));
+        let mut lagging_until = self.lagging_until.lock();
+        *lagging_until = (*lagging_until).max(period.map(|period| Instant::now() + period));
+    }
+
+    #[cfg(test)]
+    pub fn count_uploads(&self) -> usize {
+        self.uploads.lock().len()
+    }
+}
+
+#[derive(Clone)]
+pub enum UploadWriter {
+    Replica(BlobWriter),
+    Shard(ShardWriter),
+}
+
+pub struct IncomingUpload {
+    tenant: TenantId,
+    /// `None` after a storage error. The node then only forwards.
+    pub writer: Mutex<Option<UploadWriter>>,
+    has_successor_failed: AtomicBool,
+    is_active: AtomicBool,
+}
+
+impl State {
+    pub fn can_store_blob(&self, size_bytes: u64) -> bool {
+        self.is_voter() && self.store.has_space_for(size_bytes)
+    }
+
+    /// Whether new uploads should pass over this node. One sender's finding thus reaches all others.
+    pub fn is_lagging(&self) -> bool {
+        self.incoming_uploads.lagging_until.lock().is_some_and(|time| time > Instant::now())
+    }
+
+    pub fn open_upload(
+        self: &Arc<Self>,
+        id: UploadId,
+        tenant: TenantId,
+        create_writer: impl FnOnce() -> hashfold_store::Result<UploadWriter>,
+    ) -> Option<Arc<IncomingUpload>> {
+        self.repair.record_upload_activity();
+        let mut uploads = self.incoming_uploads.uploads.lock();
+        if let Some(upload) = uploads.get(&id) {
+            upload.is_active.store(true, Relaxed);
+            return Some(upload.clone());
+        }
+        let aborted_uploads = self.incoming_uploads.aborted_uploads.lock();
+        if let Some((_, lag)) = aborted_uploads.iter().rfind(|(other, _)| *other == id) {
+            // The chunk shows that the link still has a backlog.
+            self.incoming_uploads.record_lag(*lag);
+            return None;
+        }
+        drop(aborted_uploads);
+        let mut counts = Map::from_iter([(tenant, 0)]);
+        uploads.values().for_each(|upload| *counts.entry(upload.tenant).or_default() += 1);
+        let limit =
+            SharedLimit { capacity: MAX_INCOMING_UPLOAD_COUNT, tenant_count: counts.len() as u64 };
+        if !limit.admits(&counts, tenant, 1) {
+            return None;
+        }
+        let writer = self.is_voter().then(create_writer);
+        let upload = Arc::new(IncomingUpload {
+            tenant,
+            writer: Mutex::new(writer.and_then(log_storage_error)),
+            has_successor_failed: AtomicBool::new(false),
+            is_active: AtomicBool::new(true),
+        });
+        uploads.insert(id, upload.clone());
+        let (state, weak_upload) = (self.clone(), Arc::downgrade(&upload));
+        self.tasks.spawn(async move {
+            while weak_upload.upgrade().is_some_and(|upload| upload.is_active.swap(false, Relaxed))
+            {
+                tokio::time::sleep(IDLE_TIMEOUT).await;
+            }
+            state.close_upload(id);
+        });
+        Some(upload)
+    }
+
+    pub fn close_upload(&self, id: UploadId) -> Option<Arc<IncomingUpload>> {
+        self.incoming_uploads.uploads.lock().remove(&id)
+    }
+}
+
+impl IncomingUpload {
+    /// The next node of the chain and its own successors, unless it has failed.
+    fn find_successor(&self, successors: &[NodeIndex]) -> Option<(NodeIndex, NodeList)> {
+        let (next, rest) = successors.split_first()?;
+        (!self.has_successor_failed.load(Relaxed)).then(|| (*next, rest.into()))
+    }
+}
+
+pub async fn handle_check_space(
+    state: Arc<State>,
+    _sender: NodeIndex,
+    request: CheckSpace,
+) -> Option<Readiness> {
+    Some(match state.can_store_blob(request.size_bytes) {
+        true if state.is_lagging() => Readiness::Lagging,
+        true => Readiness::Ready,
+        false => Readiness::NoSpace,
+    })
+}
+
+pub async fn handle_write_chunk(
+    state: Arc<State>,
+    _sender: NodeIndex,
+    request: WriteUploadChunk,
+) -> Option<()> {
+    let create_writer = || {
+        let writer = match request.sole_reader.is_some_and(|node| node != state.local_index) {
+            true => state.store.create_direct_blob_writer(),
+            false => state.store.create_blob_writer(None),
+        };
+        writer.map(UploadWriter::Replica)
+    };
+    let upload = state.open_upload(request.upload, request.tenant, create_writer)?;
+    let forward_chunk = async {
+        let (next, successors) = upload.find_successor(&request.successors)?;
+        let request = WriteUploadChunk { successors, bytes: request.bytes.clone(), ..request };
+        let result = state.send_upload_chunk(next, request).await;
+        upload.has_successor_failed.fetch_or(result.is_err(), Relaxed);
+        result.ok()
+    };
+    let write_chunk = async {
+        let _permit = state.incoming_uploads.write_permits.acquire().await;
+        let UploadWriter::Replica(writer) = upload.writer.lock().clone()? else { return None };
+        let (index, bytes) = (request.index, request.bytes.clone());
+        let result = state.tasks.run_blocking(move || writer.write_chunk(index, bytes)).await;
+        if result.is_err() {
+            *upload.writer.lock() = None;
+        }
+        log_storage_error(result)
+    };
+    let (forwarded, written) = futures::join!(forward_chunk, write_chunk);
+    forwarded.or(written)
+}
+
+pub async fn handle_finish(
+    state: Arc<State>,
+    _sender: NodeIndex,
+    request: FinishUpload,
+) -> Option<Vec<(NodeIndex, Handle)>> {
+    let upload = state.close_upload(request.upload)?;
+    let size_bytes = request.chunk_count.checked_mul(CHUNK_BYTES)?;
+    let finish_successors = async {
+        let (next, successors) = upload.find_successor(&request.successors)?;
+        state.call(next, FinishUpload { successors, ..request.clone() }, size_bytes).await
+    };
+    let finish_locally = async {
+        let UploadWriter::Replica(writer) = upload.writer.lock().take()? else { return None };
+        // The writer detects a gap, but not a missing tail.
+        writer.has_chunk(request.chunk_count.checked_sub(1)?).then_some(())?;
+        match writer.finish(request.expected_hash, Retention::Durable(request.position)).await {
+            // Nothing was stored. The uploading node reports the mismatch.
+            Err(Error::HashMismatch { actual, .. }) => {
+                Some(Handle { kind: hashfold_model::Kind::Blob, size: 0, hash: actual })
+            }
+            result => log_storage_error(result),
+        }
+    };
+    let (replies, handle) = futures::join!(finish_successors, finish_locally);
+    let reply = handle.map(|handle| (state.local_index, handle));
+    Some(reply.into_iter().chain(replies.into_iter().flatten()).collect())
+}
+
+pub async fn handle_abort(
+    state: Arc<State>,
+    _sender: NodeIndex,
+    request: AbortUpload,
+) -> Option<()> {
+    let mut aborted_uploads = state.incoming_uploads.aborted_uploads.lock();
+    if aborted_uploads.len() == REMEMBERED_ABORT_COUNT {
+        aborted_uploads.pop_front();
+    }
+    aborted_uploads.push_back((request.upload, request.lag));
+    drop(aborted_uploads);
+    state.incoming_uploads.record_lag(request.lag);
+    state.close_upload(request.upload).map(drop)
+}
