@@ -3,6 +3,7 @@
 mod backups;
 mod churn;
 mod conversion;
+mod lagging;
 mod repair;
 
 use super::cluster::*;

@@ -1,0 +1,173 @@
+//! Uploads over uneven links, as stripes and as replicas.
+
+use super::*;
+use hashfold_model::Stripe;
+
+const LINK_BYTES_PER_SECOND: u32 = 20 << 20;
+const SLOW_LINK_BYTES_PER_SECOND: u32 = 256 << 10;
+const STRIPED_BLOB_BYTES: usize = 48 << 20;
+const REPLICATED_BLOB_BYTES: usize = 8 << 20;
+
+/// With the default policy.
+fn start_limited_cluster(node_count: u32, bytes_per_second: u32) -> TestCluster {
+    let policy = StoragePolicy { uploads: Layout::Stripes, ..Default::default() };
+    let storage_policy = Some(Arc::new(Mutex::new(policy)) as _);
+    let options = ReplicationOptions { storage_policy, ..ReplicationOptions::new(1) };
+    let cluster = TestCluster::start_with_options(node_count, options);
+    (0..node_count).for_each(|node| cluster.network.limit_link(node, bytes_per_second));
+    cluster
+}
+
+impl TestCluster {
+    async fn upload_at_home(&self, blob: &Object, position: Position) {
+        let chunks = blob.bytes().chunks(CHUNK_BYTES as usize);
+        let body = stream::iter(Vec::from_iter(chunks.map(|c| Ok(blob.bytes().slice_ref(c)))));
+        let expected =
+            ExpectedBlob { hash: Some(blob.handle().hash), size_bytes: Some(blob.handle().size) };
+        let (home, grant) = (self.get_view().select_home(position), Grant::for_upload(TENANT, 0));
+        let replication = self.get_replication(home.unwrap());
+        replication.store_stream(&grant, position, expected, body).await.unwrap();
+    }
+
+    fn select_stripe_holders(&self, position: Position) -> NodeList {
+        let view = self.get_view();
+        view.select_shard_holders(position, StripeCode::DEFAULT, Member::can_hold_replicas).unwrap()
+    }
+
+    /// Limits the link of the second holder of the home's position, and returns that node.
+    fn slow_down_second_holder(&self) -> NodeIndex {
+        let node = self.get_view().select_holders(get_home_position())[1];
+        self.network.limit_link(node, SLOW_LINK_BYTES_PER_SECOND);
+        node
+    }
+
+    fn count_incoming_uploads(&self) -> usize {
+        self.nodes.iter().map(|node| node.replication.state.incoming_uploads.count_uploads()).sum()
+    }
+
+    async fn read_stripe(&self, blob: &Object) -> (Stripe, NodeList) {
+        let hash = blob.handle().hash;
+        let record = self.get_replication(HOME).state.read_records::<ObjectRecord>(&[hash]).await;
+        let location = record[0].as_ref().unwrap().locate_stripe(hash).unwrap();
+        (location.stripe, location.holders)
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lagging_shard_holder_is_replaced_and_gets_its_shard_later() {
+    let cluster = start_limited_cluster(18, LINK_BYTES_PER_SECOND);
+    let (slow_node, blob) = (cluster.slow_down_second_holder(), create_blob(1, STRIPED_BLOB_BYTES));
+    cluster.upload_at_home(&blob, get_home_position()).await;
+    let (stripe, holders) = cluster.read_stripe(&blob).await;
+    assert!(!holders.contains(&slow_node));
+    assert_eq!(cluster.list_shard_holders(&blob), holders);
+    assert!(cluster.get_view().is_full_stripe(stripe.code, &holders));
+
+    // The cells that were in flight have arrived, after the abort.
+    sleep(Duration::from_secs(12)).await;
+    assert_eq!(cluster.count_incoming_uploads(), 0);
+    cluster.network.heal();
+    let blobs = [(blob, get_home_position())];
+    cluster.wait_until_striped(&blobs).await;
+    cluster.assert_fetchable_without_caches(&blobs).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lagging_replica_holder_is_replaced_and_gets_its_replica_later() {
+    let cluster = start_limited_cluster(5, LINK_BYTES_PER_SECOND);
+    let slow_node = cluster.slow_down_second_holder();
+    let blob = create_blob(1, REPLICATED_BLOB_BYTES);
+    cluster.upload_at_home(&blob, get_home_position()).await;
+    let holders = cluster.list_object_holders(&blob.handle().hash);
+    assert!(holders.len() == 3 && !holders.contains(&slow_node), "holders = {holders:?}");
+
+    sleep(Duration::from_secs(40)).await;
+    assert_eq!(cluster.count_incoming_uploads(), 0);
+    cluster.network.heal();
+    let placed_blob = (blob, get_home_position());
+    cluster.wait_until("the replica is handed off", |c| c.is_replicated(&placed_blob)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lagging_holder_without_a_substitute_is_awaited() {
+    let cluster = start_limited_cluster(16, LINK_BYTES_PER_SECOND);
+    cluster.slow_down_second_holder();
+    for seed in 0..2 {
+        let blob = create_blob(seed, STRIPED_BLOB_BYTES);
+        cluster.upload_at_home(&blob, get_home_position()).await;
+        assert_eq!(cluster.list_shard_holders(&blob).len(), 16);
+        assert_eq!(cluster.list_object_holders(&blob.handle().hash).len(), 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lagging_holder_is_used_if_its_failure_domain_has_no_substitute() {
+    let cluster = start_limited_cluster(20, LINK_BYTES_PER_SECOND);
+    cluster.update_members(|members| {
+        members.iter_mut().for_each(|m| m.failure_domain = format!("rack-{}", (m.index / 4).min(3)))
+    });
+    cluster.network.limit_link(5, SLOW_LINK_BYTES_PER_SECOND);
+    let blob = create_blob(1, STRIPED_BLOB_BYTES);
+    cluster.upload_at_home(&blob, get_home_position()).await;
+    let (stripe, holders) = cluster.read_stripe(&blob).await;
+    assert!(holders.contains(&5) && cluster.get_view().is_full_stripe(stripe.code, &holders));
+}
+
+#[tokio::test(start_paused = true)]
+async fn other_homes_send_nothing_to_a_holder_that_was_given_up() {
+    let cluster = start_limited_cluster(18, LINK_BYTES_PER_SECOND);
+    let slow_node = cluster.slow_down_second_holder();
+    cluster.upload_at_home(&create_blob(1, STRIPED_BLOB_BYTES), get_home_position()).await;
+    // With a fast link, no upload would give it up again.
+    cluster.network.heal();
+    for (seed, size_bytes, holder_count) in [(2, 12 << 20, 16), (3, 2 << 20, 3)] {
+        let position = (0..).map(|seed| create_key(seed).get_prefix()).find(|position| {
+            let holders = cluster.select_stripe_holders(*position);
+            holders[0] != HOME && holders[1..holder_count].contains(&slow_node)
+        });
+        let blob = create_blob(seed, size_bytes);
+        cluster.upload_at_home(&blob, position.unwrap()).await;
+        let mut holders = cluster.list_shard_holders(&blob);
+        holders.extend(cluster.list_object_holders(&blob.handle().hash));
+        assert!(holders.len() == holder_count && !holders.contains(&slow_node), "{holders:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn substitutes_keep_their_copies_while_uploads_or_jobs_continue() {
+    let cluster = start_limited_cluster(18, LINK_BYTES_PER_SECOND);
+    let (slow_node, position) = (cluster.slow_down_second_holder(), get_home_position());
+    let blobs = [create_blob(1, STRIPED_BLOB_BYTES), create_blob(2, REPLICATED_BLOB_BYTES)];
+    for blob in &blobs {
+        cluster.upload_at_home(blob, position).await;
+    }
+    cluster.network.heal();
+    for _ in 0..120 {
+        cluster
+            .nodes
+            .iter()
+            .for_each(|node| node.replication.state.repair.record_foreground_work());
+        sleep(Duration::from_secs(1)).await;
+    }
+    assert_eq!(cluster.get_node(slow_node).store.get_usage().durable_bytes, 0);
+    let [striped, replicated] = blobs.map(|blob| (blob, position));
+    cluster.wait_until_striped(&[striped]).await;
+    cluster.wait_until("the replica is handed off", |c| c.is_replicated(&replicated)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_uniformly_slow_cluster_replaces_hardly_any_holder() {
+    for (size_bytes, blob_count) in [(24 << 20, 20), (4 << 20, 100)] {
+        let cluster = start_limited_cluster(20, 16 << 20);
+        let create = |seed: u64| {
+            let position = ClusterView::find_owned_position(seed as NodeIndex % 20, seed);
+            (create_blob(seed, size_bytes), position)
+        };
+        let blobs = Vec::from_iter((0..blob_count).map(create));
+        join_all(blobs.iter().map(|(blob, at)| cluster.upload_at_home(blob, *at))).await;
+        let is_placed = |blob: &&_| cluster.is_stripe_placed(blob) || cluster.is_replicated(blob);
+        let misplaced_count = blobs.len() - blobs.iter().filter(is_placed).count();
+        // The ring gives some nodes twice the mean number of replicas.
+        assert!(misplaced_count <= blobs.len() / 50, "{misplaced_count} of {size_bytes} bytes");
+    }
+}
