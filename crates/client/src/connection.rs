@@ -34,6 +34,8 @@ pub(crate) type Body = UnsyncBoxBody<Bytes, io::Error>;
 pub(crate) struct Endpoint {
     url: String,
     failed_at: Mutex<Option<Instant>>,
+    /// Until then, a request that may be rerouted prefers its other holders.
+    lagging_until: Mutex<Option<Instant>>,
     /// Held during a probe, so that concurrent requests share it.
     probed_at: tokio::sync::Mutex<Option<Instant>>,
 }
@@ -48,16 +50,11 @@ impl Endpoint {
             let message = format!("endpoint {url:?} is not a URL such as https://HOST:PORT");
             return Err(ClientError::InvalidInput(message));
         }
-        Ok(Arc::new(Self { url: url.into(), failed_at: None.into(), probed_at: None.into() }))
+        Ok(Arc::new(Self { url: url.into(), failed_at: None.into(), lagging_until: None.into(), probed_at: None.into() }))
     }
 
     pub fn url(&self) -> &str {
         &self.url
-    }
-
-    /// Makes requests prefer their other holders for a while.
-    pub fn mark_avoided(&self) {
-        *self.failed_at.lock() = Some(Instant::now());
     }
 }
 
@@ -106,15 +103,17 @@ pub(crate) struct Request {
     pub body: Bytes,
     /// Both bodies are binary rather than JSON.
     pub is_binary: bool,
+    /// See [`binary::REROUTABLE_HEADER`].
+    pub is_reroutable: bool,
 }
 
 impl Request {
     pub fn new_json(method: Method, path: impl Into<String>) -> Self {
-        Self { method, path: path.into(), body: Bytes::new(), is_binary: false }
+        Self { method, path: path.into(), body: Bytes::new(), is_binary: false, is_reroutable: false }
     }
 
     pub fn new_binary(method: Method, path: impl Into<String>, body: Bytes) -> Self {
-        Self { method, path: path.into(), body, is_binary: true }
+        Self { method, path: path.into(), body, is_binary: true, is_reroutable: false }
     }
 
     pub fn create_body(&self) -> Body {
@@ -211,13 +210,17 @@ impl Connection {
         body: Body,
     ) -> Result<Response<Incoming>, AttemptError> {
         let media_type = if request.is_binary { binary::MEDIA_TYPE } else { "application/json" };
-        let request = hyper::Request::builder()
+        let mut builder = hyper::Request::builder()
             .method(request.method.clone())
             .uri([&*endpoint.url, &request.path].concat())
             .header(AUTHORIZATION, self.authorization.clone())
             .header(CONTENT_TYPE, HeaderValue::from_static(media_type))
             .header(ACCEPT, HeaderValue::from_static(media_type))
-            .header(binary::REPLY_VERSION_HEADER, binary::REPLY_VERSION)
+            .header(binary::REPLY_VERSION_HEADER, binary::REPLY_VERSION);
+        if request.is_reroutable {
+            builder = builder.header(binary::REROUTABLE_HEADER, "true");
+        }
+        let request = builder
             .body(body)
             .map_err(|error| ClientError::InvalidInput(error.to_string()))?;
         let response = self.http.request(request).await.map_err(AttemptError::from_cause)?;

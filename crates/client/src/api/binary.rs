@@ -12,6 +12,8 @@ use serde::{Serialize, de::DeserializeOwned};
 pub const MEDIA_TYPE: &str = "application/vnd.hashfold.binary";
 /// The request header with the newest reply version that the client decodes. The default is 1.
 pub const REPLY_VERSION_HEADER: &str = "hashfold-reply-version";
+/// Lets a node that lags behind the others refuse an upload as `overloaded`.
+pub const REROUTABLE_HEADER: &str = "hashfold-reroutable";
 /// Version 1 has [`encode_version_1_report`] and `Graph::encode_tables`.
 pub const REPLY_VERSION: u16 = 2;
 /// The most hashes in one lookup or object query.

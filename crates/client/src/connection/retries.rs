@@ -130,6 +130,22 @@ impl Retries<'_> {
         holders.any(|holder| holder.url != endpoint.url && self.is_untried(holder))
     }
 
+    /// Passes over the first holder if another request has found it lagging. Returns whether it did.
+    pub fn skip_lagging_holder(&mut self) -> bool {
+        let endpoint = self.select_endpoint();
+        let is_lagging = endpoint.lagging_until.lock().is_some_and(|time| time > Instant::now());
+        let is_skipped = is_lagging && self.has_other_holder(&endpoint);
+        self.failed_urls.extend(is_skipped.then(|| endpoint.url.clone()));
+        is_skipped
+    }
+
+    /// Makes this request pass over `endpoint`, and for `duration` those that may be rerouted.
+    pub fn record_lag(&mut self, endpoint: &Endpoint, duration: Duration) {
+        let mut lagging_until = endpoint.lagging_until.lock();
+        *lagging_until = (*lagging_until).max(Some(Instant::now() + duration));
+        self.failed_urls.push(endpoint.url.clone());
+    }
+
     fn is_untried(&self, endpoint: &Endpoint) -> bool {
         !self.failed_urls.contains(&endpoint.url)
     }
@@ -192,7 +208,7 @@ impl Retries<'_> {
 
     /// Moves on from `endpoint`, and returns the delay before the next attempt.
     fn record_failure(&mut self, endpoint: &Arc<Endpoint>, retry_after: Duration) -> Duration {
-        endpoint.mark_avoided();
+        *endpoint.failed_at.lock() = Some(Instant::now());
         self.failed_urls.push(endpoint.url.clone());
         let Connection { endpoints, current_index, .. } = self.connection;
         let Some(index) = endpoints.iter().position(|other| Arc::ptr_eq(other, endpoint)) else {

@@ -6,7 +6,7 @@
 use hashfold_model::Map;
 use parking_lot::Mutex;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, sleep};
@@ -57,6 +57,7 @@ pub struct Attempt {
     /// The node's `sent_bytes` at `started_at`.
     initial_node_bytes: u64,
     sent_bytes: AtomicU64,
+    has_ended: AtomicBool,
     /// Held until the whole body is sent.
     sending_permit: Mutex<Option<OwnedSemaphorePermit>>,
 }
@@ -68,6 +69,7 @@ pub struct AttemptGuard {
 
 impl Drop for AttemptGuard {
     fn drop(&mut self) {
+        self.attempt.has_ended.store(true, Relaxed);
         self.attempt.sending_permit.lock().take();
         self.attempt.update_node(|node| {
             node.attempt_count -= 1;
@@ -96,6 +98,7 @@ impl UploadProgress {
             started_at,
             initial_node_bytes: node.sent_bytes,
             sent_bytes: 0.into(),
+            has_ended: false.into(),
             sending_permit: sending_permit.into(),
         };
         AttemptGuard { attempt: Arc::new(attempt) }
@@ -110,6 +113,10 @@ fn compute_median(mut values: Vec<f64>) -> Option<f64> {
 impl Attempt {
     fn update_node(&self, update: impl FnOnce(&mut NodeProgress)) {
         self.progress.nodes.lock().get_mut(&self.url).map(update);
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.has_ended.load(Relaxed)
     }
 
     pub fn record_sent_bytes(&self, byte_count: u64) {

@@ -20,6 +20,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 use tokio::sync::Semaphore;
 
 pub const MAX_REQUEST_COUNT: usize = 96;
@@ -34,6 +35,10 @@ const STREAM_CHUNK_BYTES: u64 = 1 << 20;
 const READ_AHEAD_CHUNK_COUNT: usize = 3;
 /// A frame is passed on in slices, so that its progress is visible.
 const FRAME_SLICE_BYTES: usize = 256 << 10;
+/// Asking a node whether it still lags costs little.
+const REFUSAL_AVOIDANCE_PERIOD: Duration = Duration::from_secs(1);
+/// Finding that out by waiting costs several times a request's duration.
+const CANCELLATION_AVOIDANCE_PERIOD: Duration = Duration::from_secs(20);
 
 /// What the requests of one upload share.
 struct Upload {
@@ -54,8 +59,8 @@ struct BatchRequest {
 
 enum AttemptOutcome {
     Stored,
-    /// The attempt was cancelled, because its node is far slower than the others.
-    Lagging,
+    /// The node is far slower than the others, and is avoided for this long.
+    Lagging(Duration),
 }
 
 impl Client {
@@ -115,12 +120,14 @@ impl BatchRequest {
             &*self.upload;
         let is_transfer = self.batch.byte_count > MAX_SMALL_BODY_BYTES as u64;
         let mut retries = connection.start_retries(&self.batch.holder_urls, is_transfer);
-        let (request, mut is_rerouted) = (self.create_request(), false);
+        // A request is rerouted once at most, so it cannot circle among loaded nodes.
+        let (mut request, mut is_rerouted) = (self.create_request(), false);
         loop {
             let permit = sending_permits.clone().acquire_owned().await;
             let (size_bytes, chunks) = self.create_chunks().await?;
+            is_rerouted = is_rerouted || retries.skip_lagging_holder();
             let endpoint = retries.select_endpoint();
-            let may_reroute = !is_rerouted && retries.has_other_holder(&endpoint);
+            request.is_reroutable = !is_rerouted && retries.has_other_holder(&endpoint);
             let attempt = async {
                 let guard = progress.start_attempt(endpoint.url(), size_bytes, permit.ok());
                 let attempt = guard.attempt.clone();
@@ -136,19 +143,27 @@ impl BatchRequest {
                 };
                 tokio::select! {
                     biased;
-                    result = exchange => result.map(|_| {
-                        guard.attempt.record_completion();
-                        AttemptOutcome::Stored
-                    }),
-                    () = guard.attempt.wait_until_lagging(), if may_reroute => {
-                        Ok(AttemptOutcome::Lagging)
+                    result = exchange => match result {
+                        Err(AttemptError::Client(ClientError::Overloaded { .. }))
+                            if request.is_reroutable =>
+                        {
+                            Ok(AttemptOutcome::Lagging(REFUSAL_AVOIDANCE_PERIOD))
+                        }
+                        Err(error) => Err(error),
+                        Ok(_) => {
+                            guard.attempt.record_completion();
+                            Ok(AttemptOutcome::Stored)
+                        }
+                    },
+                    () = guard.attempt.wait_until_lagging(), if request.is_reroutable => {
+                        Ok(AttemptOutcome::Lagging(CANCELLATION_AVOIDANCE_PERIOD))
                     }
                 }
             };
             match retries.run_attempt(&endpoint, attempt).await? {
                 Some(AttemptOutcome::Stored) => return Ok(()),
-                Some(AttemptOutcome::Lagging) => {
-                    endpoint.mark_avoided();
+                Some(AttemptOutcome::Lagging(duration)) => {
+                    retries.record_lag(&endpoint, duration);
                     is_rerouted = true;
                 }
                 None => {}
@@ -210,6 +225,10 @@ impl hyper::body::Body for MeteredBody {
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
     ) -> Poll<Option<io::Result<Frame<Bytes>>>> {
+        // The node has answered early, and would only discard the rest.
+        if self.attempt.has_ended() {
+            return Poll::Ready(Some(Err(io::ErrorKind::Interrupted.into())));
+        }
         let chunk = ready!(self.chunks.poll_next_unpin(context));
         if let Some(Ok(bytes)) = &chunk {
             self.remaining_bytes -= bytes.len() as u64;

@@ -5,18 +5,24 @@ use crate::body::{check_size, stream_body};
 use crate::error::{ApiError, Result};
 use crate::extract::{Query, create_binary_response};
 use crate::{Gateway, GatewayState};
-use axum::{Json, body::Body, extract::State, http::StatusCode, response::Response};
+use axum::http::{HeaderMap, StatusCode};
+use axum::{Json, body::Body, extract::State, response::Response};
 use bytes::Bytes;
+use futures::TryStreamExt;
 use hashfold_client::api::{
-    HomeRecord, HomeRequest, MAX_RESERVED_HOME_COUNT, ObjectRecord, UploadEntry, binary,
+    ErrorCode, HomeRecord, HomeRequest, MAX_RESERVED_HOME_COUNT, ObjectRecord, UploadEntry, binary,
 };
 use hashfold_model::{ClusterView, Hash, Kind, Object, Position, TenantId};
 use hashfold_node::Uploader;
 use hashfold_replication::{ExpectedBlob, StoreError};
 use http_body::Body as _;
 use serde::Deserialize;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 use utoipa::IntoParams;
 use utoipa_axum::{router::OpenApiRouter, routes};
+
+const LAG_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 pub fn create_routes() -> OpenApiRouter<Gateway> {
     OpenApiRouter::new()
@@ -57,10 +63,12 @@ struct BlobParameters {
 async fn put_blob(
     State(gateway): State<Gateway>,
     Query(BlobParameters { hash, size, position, input, epoch }): Query<BlobParameters>,
+    headers: HeaderMap,
     SubmittedBody { tenant, body }: SubmittedBody,
 ) -> Result<Json<ObjectRecord>> {
     let size = size.or(body.size_hint().exact());
     check_size(size.unwrap_or(0), gateway.options.max_blob_bytes)?;
+    gateway.refuse_if_lagging(&headers)?;
     let position = position.unwrap_or_else(|| {
         ClusterView::find_owned_position(gateway.node.transport().get_local_index(), rand::random())
     });
@@ -70,7 +78,23 @@ async fn put_blob(
         stream_body(body, size.unwrap_or(0), size.unwrap_or(gateway.options.max_blob_bytes));
     let (uploader, expected) =
         (create_uploader(tenant, input, epoch), ExpectedBlob { hash, size_bytes: size });
-    Ok(Json(gateway.upload_blob(uploader, position, expected, chunks).await?.into()))
+    let received_bytes = AtomicU64::new(0);
+    let chunks = chunks.inspect_ok(|chunk| _ = received_bytes.fetch_add(chunk.len() as u64, Relaxed));
+    // A node that gets many uploads at once finds only later that it lags.
+    let watch_lag = async {
+        let is_reroutable = headers.contains_key(binary::REROUTABLE_HEADER);
+        while is_reroutable && received_bytes.load(Relaxed) < size.unwrap_or(0) / 2 {
+            gateway.refuse_if_lagging(&headers)?;
+            tokio::time::sleep(LAG_CHECK_INTERVAL).await;
+        }
+        std::future::pending().await
+    };
+    let handle = tokio::select! {
+        biased;
+        result = gateway.upload_blob(uploader, position, expected, chunks) => result?,
+        refusal = watch_lag => return refusal,
+    };
+    Ok(Json(handle.into()))
 }
 
 pub(super) fn create_uploader(
@@ -119,8 +143,10 @@ struct BatchParameters {
 async fn upload_objects(
     State(gateway): State<Gateway>,
     Query(BatchParameters { input, epoch }): Query<BatchParameters>,
+    headers: HeaderMap,
     SubmittedBody { tenant, body }: SubmittedBody,
 ) -> Result<StatusCode> {
+    gateway.refuse_if_lagging(&headers)?;
     let (frame, _reservation) =
         gateway.read_body(tenant, body, gateway.options.max_batch_bytes).await?;
     let objects = gateway.run_blocking(|| decode_upload(frame)).await?;
@@ -129,6 +155,14 @@ async fn upload_objects(
 }
 
 impl GatewayState {
+    fn refuse_if_lagging(&self, headers: &HeaderMap) -> Result<()> {
+        if headers.contains_key(binary::REROUTABLE_HEADER) && self.node.replication().is_lagging() {
+            let message = "the node stores uploads far more slowly than its peers; use another node";
+            return Err(ApiError::new(ErrorCode::Overloaded, message));
+        }
+        Ok(())
+    }
+
     pub(super) async fn read_hashes(
         &self,
         tenant: TenantId,

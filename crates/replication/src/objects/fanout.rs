@@ -4,10 +4,11 @@
 //! also acknowledged far fewer bytes a second than they have. The second condition covers all uploads
 //! of this node, so a peer does not lag merely because much is queued for it.
 
+use super::peer_meters::{PeerMeters, PeerTotals};
 use crate::messages::{AbortUpload, UploadId};
 use crate::state::State;
 use futures::future::join_all;
-use hashfold_model::{Map, NodeIndex, NodeList};
+use hashfold_model::{NodeIndex, NodeList};
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep};
@@ -19,42 +20,6 @@ const MIN_LAG: Duration = Duration::from_millis(500);
 const MIN_LAG_SHARE: f64 = 0.5;
 const RATE_FACTOR: f64 = 3.0;
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
-
-/// What one peer has acknowledged of all uploads that this node sends.
-#[derive(Clone, Copy, Default)]
-struct PeerTotals {
-    acknowledged_bytes: u64,
-    /// The time with an unanswered call.
-    busy_duration: Duration,
-}
-
-struct PeerMeter {
-    totals: PeerTotals,
-    pending_count: usize,
-    updated_at: Instant,
-}
-
-#[derive(Default)]
-pub struct PeerMeters(Mutex<Map<NodeIndex, PeerMeter>>);
-
-impl PeerMeters {
-    fn update_meter(&self, node: NodeIndex, update: impl FnOnce(&mut PeerMeter)) -> PeerTotals {
-        let (mut meters, now) = (self.0.lock(), Instant::now());
-        let create_meter =
-            || PeerMeter { totals: PeerTotals::default(), pending_count: 0, updated_at: now };
-        let meter = meters.entry(node).or_insert_with(create_meter);
-        if meter.pending_count > 0 {
-            meter.totals.busy_duration += now - meter.updated_at;
-        }
-        meter.updated_at = now;
-        update(meter);
-        meter.totals
-    }
-
-    fn read_totals(&self, node: NodeIndex) -> PeerTotals {
-        self.update_meter(node, |_| ())
-    }
-}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Status {
@@ -116,16 +81,14 @@ struct CallGuard<'a> {
     fanout: &'a Fanout,
     index: usize,
     node: NodeIndex,
+    started_at: Instant,
     acknowledged_bytes: u64,
 }
 
 impl Drop for CallGuard<'_> {
     fn drop(&mut self) {
         self.fanout.update_targets(|targets| targets.targets[self.index].pending_count -= 1);
-        self.fanout.get_meters().update_meter(self.node, |meter| {
-            meter.pending_count -= 1;
-            meter.totals.acknowledged_bytes += self.acknowledged_bytes;
-        });
+        self.fanout.get_meters().end_call(self.node, self.started_at, self.acknowledged_bytes);
     }
 }
 
@@ -193,8 +156,8 @@ impl Fanout {
             target.pending_count += 1;
             Some(target.node)
         })?;
-        self.get_meters().update_meter(node, |meter| meter.pending_count += 1);
-        let mut guard = CallGuard { fanout: self, index, node, acknowledged_bytes: 0 };
+        self.get_meters().start_call(node);
+        let mut guard = CallGuard { fanout: self, index, node, started_at: Instant::now(), acknowledged_bytes: 0 };
         let wait_until_inactive = async {
             while self.update_status(index, size_bytes) == Status::Active {
                 sleep(CHECK_INTERVAL).await;

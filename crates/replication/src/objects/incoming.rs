@@ -1,6 +1,6 @@
 //! Receives the replicas and shards that other nodes' uploads send.
 
-use super::fanout::PeerMeters;
+use super::peer_meters::PeerMeters;
 use crate::messages::{
     AbortUpload, CheckSpace, FinishUpload, Readiness, UploadId, WriteUploadChunk,
 };
@@ -32,7 +32,7 @@ pub struct IncomingUploads {
     aborted_uploads: Mutex<VecDeque<(UploadId, Option<Duration>)>>,
     lagging_until: Mutex<Option<Instant>>,
     pub(super) started_count: AtomicU64,
-    pub(super) peer_meters: PeerMeters,
+    pub peer_meters: PeerMeters,
     pub write_permits: Semaphore,
     pub(super) chunk_permits: Semaphore,
 }
@@ -67,6 +67,14 @@ impl IncomingUploads {
     }
 }
 
+impl crate::Replication {
+    /// Whether another node would probably store a client's upload much sooner than this one.
+    pub fn is_lagging(&self) -> bool {
+        let state = &self.state;
+        state.is_lagging() || state.incoming_uploads.peer_meters.is_lagging_sender(state.local_index)
+    }
+}
+
 #[derive(Clone)]
 pub enum UploadWriter {
     Replica(BlobWriter),
@@ -89,6 +97,10 @@ impl State {
     /// Whether new uploads should pass over this node. One sender's finding thus reaches all others.
     pub fn is_lagging(&self) -> bool {
         self.incoming_uploads.lagging_until.lock().is_some_and(|time| time > Instant::now())
+    }
+
+    pub fn get_sending_latency(&self) -> Duration {
+        self.incoming_uploads.peer_meters.get_sending_latency(self.local_index)
     }
 
     pub fn open_upload(
@@ -163,9 +175,10 @@ pub async fn handle_check_space(
 
 pub async fn handle_write_chunk(
     state: Arc<State>,
-    _sender: NodeIndex,
+    sender: NodeIndex,
     request: WriteUploadChunk,
 ) -> Option<()> {
+    state.incoming_uploads.peer_meters.record_sender_latency(sender, request.sender_latency);
     let create_writer = || {
         let writer = match request.sole_reader.is_some_and(|node| node != state.local_index) {
             true => state.store.create_direct_blob_writer(),

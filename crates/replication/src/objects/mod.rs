@@ -9,6 +9,7 @@ mod grant;
 mod incoming;
 mod inventory;
 mod locate;
+mod peer_meters;
 mod persist;
 mod phases;
 mod quota;

@@ -126,10 +126,11 @@ impl<'a> ReplicaSender<'a> {
     async fn send_chunk(&self, index: u64, bytes: Bytes) -> Result<(), StoreError> {
         let (state, upload, size_bytes) = (self.state, self.fanout.upload, bytes.len() as u64);
         let (mut calls, tenant, sole_reader) = (Vec::new(), self.tenant, self.sole_reader);
+        let sender_latency = state.get_sending_latency();
         for (chain_index, chain) in self.chains.iter().enumerate() {
             let (head, successors, bytes) = (chain[0], chain[1..].into(), bytes.clone());
             let request =
-                WriteUploadChunk { upload, tenant, successors, sole_reader, index, bytes };
+                WriteUploadChunk { upload, tenant, successors, sole_reader, sender_latency, index, bytes };
             calls.push(self.fanout.call_target(chain_index, size_bytes, async move {
                 // A call to this node would copy the chunk.
                 if head == state.local_index {

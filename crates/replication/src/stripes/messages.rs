@@ -27,6 +27,8 @@ pub struct WriteCell {
     pub tenant: TenantId,
     pub shard_index: u8,
     pub row: u64,
+    /// How long the data of the uploading node takes to reach a typical peer.
+    pub sender_latency: std::time::Duration,
     pub cell: Cell,
 }
 

@@ -118,9 +118,9 @@ impl ShardSender {
         for (index, &ShardTarget { shard_index, node, .. }) in self.targets.iter().enumerate() {
             let (cell, permit) = (get_cell(shard_index), permits.split_permit());
             let size_bytes = cell.bytes.len() as u64;
-            let request = WriteCell { upload, tenant, shard_index, row, cell };
             let call = async move {
-                let _permit = permit;
+                let (_permit, sender_latency) = (permit, state.get_sending_latency());
+                let request = WriteCell { upload, tenant, shard_index, row, sender_latency, cell };
                 // A call to this node would copy the cell.
                 match node == state.local_index {
                     true => handle_write_cell(state.clone(), node, request).await,
