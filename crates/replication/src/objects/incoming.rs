@@ -71,7 +71,8 @@ impl crate::Replication {
     /// Whether another node would probably store a client's upload much sooner than this one.
     pub fn is_lagging(&self) -> bool {
         let state = &self.state;
-        state.is_lagging() || state.incoming_uploads.peer_meters.is_lagging_sender(state.local_index)
+        state.is_lagging()
+            || state.incoming_uploads.peer_meters.is_lagging_sender(state.local_index)
     }
 }
 

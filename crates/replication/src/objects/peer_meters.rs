@@ -65,7 +65,8 @@ impl PeerMeters {
         let (mut meters, updated_at) = (self.meters.lock(), Instant::now());
         let totals = PeerTotals::default();
         let meter = meters.entry(node);
-        let meter = meter.or_insert(PeerMeter { totals, pending_count: 0, updated_at, latency: None });
+        let meter =
+            meter.or_insert(PeerMeter { totals, pending_count: 0, updated_at, latency: None });
         if meter.pending_count == 0 {
             meter.updated_at = updated_at;
         }
@@ -96,8 +97,9 @@ impl PeerMeters {
         }
         let meters = self.meters.lock();
         let peers = meters.iter().filter(|(node, _)| **node != local_index);
-        let latencies = peers
-            .filter_map(|(_, meter)| find_recent_latency(meter.latency).max(meter.measure_silence()));
+        let latencies = peers.filter_map(|(_, meter)| {
+            find_recent_latency(meter.latency).max(meter.measure_silence())
+        });
         cached.insert((compute_median(latencies).unwrap_or_default(), Instant::now())).0
     }
 

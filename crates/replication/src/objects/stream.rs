@@ -129,8 +129,15 @@ impl<'a> ReplicaSender<'a> {
         let sender_latency = state.get_sending_latency();
         for (chain_index, chain) in self.chains.iter().enumerate() {
             let (head, successors, bytes) = (chain[0], chain[1..].into(), bytes.clone());
-            let request =
-                WriteUploadChunk { upload, tenant, successors, sole_reader, sender_latency, index, bytes };
+            let request = WriteUploadChunk {
+                upload,
+                tenant,
+                successors,
+                sole_reader,
+                sender_latency,
+                index,
+                bytes,
+            };
             calls.push(self.fanout.call_target(chain_index, size_bytes, async move {
                 // A call to this node would copy the chunk.
                 if head == state.local_index {
