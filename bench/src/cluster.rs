@@ -57,7 +57,7 @@ pub struct ClusterSettings<'a> {
     pub binary: &'a Path,
     /// The total that will be uploaded through this process.
     pub input_bytes: u64,
-    /// The source files that exist at one time.
+    /// The source files of one upload. Those of two exist at one time.
     pub batch_bytes: u64,
     /// The memory and disk caches of all nodes together, or `None` for the nodes' defaults.
     pub cache_bytes: Option<u64>,
@@ -101,7 +101,7 @@ impl Cluster {
         // Three replicas, about 2.5 times the bytes in packs above six nodes, and cached results.
         let copy_count = if options.nodes > 6 { 6.5 } else { 4.0 };
         let stored_bytes = if is_temporary { (input_bytes as f64 * copy_count) as u64 } else { 0 };
-        check_free_space(&parent, stored_bytes + batch_bytes.min(input_bytes))?;
+        check_free_space(&parent, stored_bytes + batch_bytes.saturating_mul(2).min(input_bytes))?;
 
         let work_directory =
             tempfile::Builder::new().prefix("hashfold-bench-").tempdir_in(parent)?;

@@ -176,7 +176,7 @@ impl ClusterOptions {
 #[derive(Debug, Args)]
 #[command(next_help_heading = "Upload")]
 pub struct UploadOptions {
-    /// Size of the source files that exist at one time.
+    /// Size of the source files of one upload. Those of two uploads exist at one time.
     #[arg(long, global = true, default_value = "1GiB")]
     pub batch_size: ByteSize,
     /// Uploads the inputs alone, so that their placement cannot follow the steps.

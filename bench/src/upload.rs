@@ -9,10 +9,12 @@ use anyhow::Result;
 use rayon::prelude::*;
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap};
-use std::time::Instant;
+use std::time::{Duration, Instant};
+use tempfile::TempDir;
 
 /// The space that a small file takes on common file systems.
 const MIN_FILE_BYTES: u64 = 4096;
+const BATCH_FILE_NAME: &str = "batch.jsonl";
 
 /// Uploads the changed inputs of `shard`, and evaluates its share of the partitions.
 pub fn prepare_shard(
@@ -66,27 +68,58 @@ pub fn upload_inputs(
     batches.extend(split_into_batches(night, own_inputs, batch_bytes));
 
     let mut upload = Upload::default();
-    for batch in &batches {
-        let directory = tempfile::tempdir_in(cluster.get_work_directory())?;
-        let write_input = |&index: &usize| {
-            let bytes = graph.inputs[index].generate_bytes();
-            std::fs::write(directory.path().join(Operand::Input(index).to_string()), &bytes)?;
-            let initial_cpu_time = read_thread_cpu_time();
-            let hash = blake3::hash(&bytes);
-            Ok((index, hash, read_thread_cpu_time() - initial_cpu_time))
-        };
-        for (index, hash, time) in batch.par_iter().map(write_input).collect::<Result<Vec<_>>>()? {
+    let mut batches = batches.iter();
+    let mut write_next_batch =
+        || batches.next().map(|batch| write_batch(cluster, graph, batch, partitions)).transpose();
+    let mut next_batch = write_next_batch()?;
+    // Users have their files already, so the next batch is generated during the upload of this one.
+    while let Some(SourceBatch { directory, hashes }) = next_batch {
+        for (index, hash, time) in hashes {
             upload.input_hashes.insert(index, hash);
             upload.hashing_time += time;
         }
         let [source, destination] =
-            ["batch.jsonl", "uploaded.jsonl"].map(|name| directory.path().join(name));
-        write_upload_batch(&source, graph, batch, partitions)?;
-        let start_time = Instant::now();
-        cluster.run_command(["upload".as_ref(), source.as_path(), "-o".as_ref(), &destination])?;
-        upload.upload_time += start_time.elapsed();
+            [BATCH_FILE_NAME, "uploaded.jsonl"].map(|name| directory.path().join(name));
+        next_batch = std::thread::scope(|scope| {
+            let generation = scope.spawn(&mut write_next_batch);
+            let start_time = Instant::now();
+            cluster.run_command([
+                "upload".as_ref(),
+                source.as_path(),
+                "-o".as_ref(),
+                &destination,
+            ])?;
+            upload.upload_time += start_time.elapsed();
+            generation.join().expect("the generation does not panic")
+        })?;
     }
     Ok(upload)
+}
+
+/// The files of one `upload` command.
+struct SourceBatch {
+    directory: TempDir,
+    /// Each input's index and hash, and the CPU time of hashing it.
+    hashes: Vec<(usize, blake3::Hash, Duration)>,
+}
+
+fn write_batch(
+    cluster: &Cluster,
+    graph: &Graph,
+    batch: &BTreeSet<usize>,
+    partitions: &[Partition],
+) -> Result<SourceBatch> {
+    let directory = tempfile::tempdir_in(cluster.get_work_directory())?;
+    let write_input = |&index: &usize| {
+        let bytes = graph.inputs[index].generate_bytes();
+        std::fs::write(directory.path().join(Operand::Input(index).to_string()), &bytes)?;
+        let initial_cpu_time = read_thread_cpu_time();
+        let hash = blake3::hash(&bytes);
+        Ok((index, hash, read_thread_cpu_time() - initial_cpu_time))
+    };
+    let hashes = batch.par_iter().map(write_input).collect::<Result<_>>()?;
+    write_upload_batch(&directory.path().join(BATCH_FILE_NAME), graph, batch, partitions)?;
+    Ok(SourceBatch { directory, hashes })
 }
 
 fn split_into_batches(
