@@ -2,9 +2,9 @@
 
 use axum::body::Body;
 use axum::extract::Query;
-use axum::http::StatusCode;
+use axum::http::{HeaderMap, StatusCode};
 use axum::response::IntoResponse;
-use axum::routing::{get, post};
+use axum::routing::{get, post, put};
 use axum::{Json, Router};
 use bytes::Bytes;
 use hashfold_client::api::{
@@ -260,4 +260,76 @@ async fn an_upload_starts_at_the_reserved_home_and_needs_no_reservation() {
             assert_eq!(homes, (first_node..first_node + 8).map(|node| node % 64).collect());
         }
     }
+}
+
+/// Uploads `blob_count` streamed blobs to four nodes. `answer` gets a node's index and whether the
+/// request may be rerouted, after the body. Returns the number of blobs that each node has stored.
+async fn upload_to_mock_nodes<F: Future<Output = Result<(), ErrorCode>> + Send>(
+    blob_count: u8,
+    answer: impl Fn(usize, bool) -> F + Clone + Send + Sync + 'static,
+) -> [usize; 4] {
+    let (mut listeners, mut members) = (Vec::new(), Vec::new());
+    for index in 0..4 {
+        let (listener, endpoint) = bind_listener().await;
+        listeners.push(listener);
+        members.push(Member { endpoint, ..Member::new_voter(index) });
+    }
+    let stored_counts = Arc::new(Mutex::new([0; 4]));
+    for (node, listener) in listeners.into_iter().enumerate() {
+        let (answer, stored_counts) = (answer.clone(), stored_counts.clone());
+        let put_blob =
+            async move |headers: HeaderMap, Query(parameters): Parameters, body: Bytes| {
+                assert_eq!(Kind::Blob.hash_bytes(&body).to_string(), parameters["hash"]);
+                let result = answer(node, headers.contains_key(binary::REROUTABLE_HEADER)).await;
+                result.map(|()| stored_counts.lock()[node] += 1).map_err(create_error)
+            };
+        let status = json!({"node": 0, "members": members, "health": {}, "reports": []});
+        let router = Router::new()
+            .route("/v1/health", get("ok"))
+            .route("/v1/objects/missing", post(async |hashes: Bytes| hashes))
+            .route("/v1/cluster", get(Json(status)))
+            .route("/v1/storage/epoch", get(Json(json!({"epoch": 0}))))
+            .route("/v1/objects", put(put_blob));
+        tokio::spawn(axum::serve(listener, router).into_future());
+    }
+    let client = create_client(vec![members[0].endpoint.clone()], Duration::from_secs(60));
+    let blobs = (0..blob_count).map(|index| vec![index; (1 << 20) + 1].into()).collect();
+    let upload = tokio::time::timeout(Duration::from_secs(300), client.put_blobs(blobs));
+    upload.await.expect("the upload is stalled").unwrap();
+    *stored_counts.lock()
+}
+
+#[tokio::test]
+async fn an_upload_sends_further_blobs_while_earlier_ones_await_their_replies() {
+    let barrier = Arc::new(tokio::sync::Barrier::new(64));
+    let wait_for_all_blobs = move |_, _| {
+        let barrier = barrier.clone();
+        async move {
+            barrier.wait().await;
+            Ok(())
+        }
+    };
+    assert_eq!(upload_to_mock_nodes(64, wait_for_all_blobs).await, [16; 4]);
+}
+
+#[tokio::test]
+async fn an_upload_leaves_a_home_that_answers_only_probes() {
+    let hang_at_first_node = async |node, _| match node {
+        0 => std::future::pending().await,
+        _ => Ok(()),
+    };
+    let stored_counts = upload_to_mock_nodes(4, hang_at_first_node).await;
+    assert!(stored_counts[0] == 0 && stored_counts.iter().sum::<usize>() >= 4, "{stored_counts:?}");
+}
+
+#[tokio::test]
+async fn a_request_is_rerouted_once_if_every_node_reports_lag() {
+    let refusal_count = Arc::new(Mutex::new(0));
+    let counter = refusal_count.clone();
+    let refuse_if_reroutable = move |_, is_reroutable| {
+        *counter.lock() += usize::from(is_reroutable);
+        std::future::ready(if is_reroutable { Err(ErrorCode::Overloaded) } else { Ok(()) })
+    };
+    assert_eq!(upload_to_mock_nodes(16, refuse_if_reroutable).await.iter().sum::<usize>(), 16);
+    assert!((4..=16).contains(&*refusal_count.lock()));
 }
