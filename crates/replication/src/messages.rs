@@ -153,8 +153,8 @@ pub struct WriteUploadChunk {
     pub successors: NodeList,
     /// The holder on which steps are expected to read the blob. The others bypass the page cache.
     pub sole_reader: Option<NodeIndex>,
-    /// How long the data of the uploading node takes to reach a typical peer.
-    pub sender_latency: std::time::Duration,
+    /// That of the uploading node.
+    pub sender_speed: crate::objects::SendingSpeed,
     pub index: u64,
     #[serde(deserialize_with = "hashfold_model::wire::deserialize_transient")]
     pub bytes: Bytes,

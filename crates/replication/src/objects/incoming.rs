@@ -1,6 +1,6 @@
 //! Receives the replicas and shards that other nodes' uploads send.
 
-use super::peer_meters::PeerMeters;
+use super::peer_meters::{PeerMeters, SendingSpeed};
 use crate::messages::{
     AbortUpload, CheckSpace, FinishUpload, Readiness, UploadId, WriteUploadChunk,
 };
@@ -70,9 +70,7 @@ impl IncomingUploads {
 impl crate::Replication {
     /// Whether another node would probably store a client's upload much sooner than this one.
     pub fn is_lagging(&self) -> bool {
-        let state = &self.state;
-        state.is_lagging()
-            || state.incoming_uploads.peer_meters.is_lagging_sender(state.local_index)
+        self.state.incoming_uploads.peer_meters.is_lagging_sender(self.state.local_index)
     }
 }
 
@@ -100,8 +98,8 @@ impl State {
         self.incoming_uploads.lagging_until.lock().is_some_and(|time| time > Instant::now())
     }
 
-    pub fn get_sending_latency(&self) -> Duration {
-        self.incoming_uploads.peer_meters.get_sending_latency(self.local_index)
+    pub fn get_sending_speed(&self) -> SendingSpeed {
+        self.incoming_uploads.peer_meters.get_sending_speed(self.local_index)
     }
 
     pub fn open_upload(
@@ -179,7 +177,7 @@ pub async fn handle_write_chunk(
     sender: NodeIndex,
     request: WriteUploadChunk,
 ) -> Option<()> {
-    state.incoming_uploads.peer_meters.record_sender_latency(sender, request.sender_latency);
+    state.incoming_uploads.peer_meters.record_sender_speed(sender, request.sender_speed);
     let create_writer = || {
         let writer = match request.sole_reader.is_some_and(|node| node != state.local_index) {
             true => state.store.create_direct_blob_writer(),

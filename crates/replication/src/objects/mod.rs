@@ -26,6 +26,7 @@ pub use fanout::{Fanout, ReplacementLimit};
 pub use grant::{FencingToken, Grant, GrantState, UNKNOWN_PIN};
 pub use incoming::{IncomingUploads, UploadWriter};
 pub use locate::create_location;
+pub use peer_meters::SendingSpeed;
 pub use phases::UploadPhases;
 pub use quota::Accounts;
 pub use record::{ObjectRecord, Placement};

@@ -2,6 +2,7 @@
 
 use hashfold_model::{Map, NodeIndex};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -11,6 +12,15 @@ const UPDATE_INTERVAL: Duration = Duration::from_millis(50);
 /// A sender lags if its latency exceeds this, and `LATENCY_FACTOR` times that of the other senders.
 const MIN_LAGGING_LATENCY: Duration = Duration::from_millis(400);
 const LATENCY_FACTOR: u32 = 2;
+
+/// How fast a node sends the data of its uploads.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct SendingSpeed {
+    /// To a typical peer, so a few slow peers do not raise it.
+    latency: Duration,
+    /// The acknowledged bytes, which decay with the time constant `SAMPLE_LIFETIME`.
+    recent_bytes: u64,
+}
 
 /// What one peer has acknowledged of all uploads that this node sends.
 #[derive(Clone, Copy, Default)]
@@ -27,6 +37,7 @@ struct PeerMeter {
     updated_at: Instant,
     /// That of the last acknowledged data, with its arrival.
     latency: Option<(Duration, Instant)>,
+    recent_bytes: Option<(u64, Instant)>,
 }
 
 impl PeerMeter {
@@ -40,24 +51,29 @@ impl PeerMeter {
     }
 }
 
-fn find_recent_latency(sample: Option<(Duration, Instant)>) -> Option<Duration> {
-    sample.filter(|(_, time)| time.elapsed() < SAMPLE_LIFETIME).map(|(latency, _)| latency)
+fn find_recent_value<T>(sample: Option<(T, Instant)>) -> Option<T> {
+    sample.filter(|(_, time)| time.elapsed() < SAMPLE_LIFETIME).map(|(value, _)| value)
+}
+
+fn decay_bytes(sample: Option<(u64, Instant)>) -> u64 {
+    let Some((size_bytes, time)) = sample else { return 0 };
+    (size_bytes as f64 * (-time.elapsed().div_duration_f64(SAMPLE_LIFETIME)).exp()) as u64
 }
 
 /// The lower one of two in the middle.
-fn compute_median(latencies: impl Iterator<Item = Duration>) -> Option<Duration> {
-    let mut latencies = Vec::from_iter(latencies);
-    let index = latencies.len().checked_sub(1)? / 2;
-    Some(*latencies.select_nth_unstable(index).1)
+fn compute_median<T: Ord + Copy>(values: impl Iterator<Item = T>) -> Option<T> {
+    let mut values = Vec::from_iter(values);
+    let index = values.len().checked_sub(1)? / 2;
+    Some(*values.select_nth_unstable(index).1)
 }
 
 #[derive(Default)]
 pub struct PeerMeters {
     meters: Mutex<Map<NodeIndex, PeerMeter>>,
-    /// The last result of [`Self::get_sending_latency`].
-    sending_latency: Mutex<Option<(Duration, Instant)>>,
+    /// The last result of [`Self::get_sending_speed`].
+    sending_speed: Mutex<Option<(SendingSpeed, Instant)>>,
     /// What each sender's last data for this node has said of that sender.
-    reported_latencies: Mutex<Map<NodeIndex, (Duration, Instant)>>,
+    reported_speeds: Mutex<Map<NodeIndex, (SendingSpeed, Instant)>>,
 }
 
 impl PeerMeters {
@@ -65,8 +81,13 @@ impl PeerMeters {
         let (mut meters, updated_at) = (self.meters.lock(), Instant::now());
         let totals = PeerTotals::default();
         let meter = meters.entry(node);
-        let meter =
-            meter.or_insert(PeerMeter { totals, pending_count: 0, updated_at, latency: None });
+        let meter = meter.or_insert(PeerMeter {
+            totals,
+            pending_count: 0,
+            updated_at,
+            latency: None,
+            recent_bytes: None,
+        });
         if meter.pending_count == 0 {
             meter.updated_at = updated_at;
         }
@@ -81,6 +102,7 @@ impl PeerMeters {
         meter.pending_count -= 1;
         if acknowledged_bytes > 0 {
             meter.latency = Some((now - started_at, now));
+            meter.recent_bytes = Some((decay_bytes(meter.recent_bytes) + acknowledged_bytes, now));
         }
     }
 
@@ -88,35 +110,39 @@ impl PeerMeters {
         self.meters.lock().get(&node).map(PeerMeter::read_totals).unwrap_or_default()
     }
 
-    /// How long the data of this node, which is `local_index`, now takes to reach a typical peer. A few
-    /// slow peers do not raise it.
-    pub fn get_sending_latency(&self, local_index: NodeIndex) -> Duration {
-        let mut cached = self.sending_latency.lock();
-        if let Some((latency, _)) = cached.filter(|(_, time)| time.elapsed() < UPDATE_INTERVAL) {
-            return latency;
+    /// That of this node, which is `local_index`.
+    pub fn get_sending_speed(&self, local_index: NodeIndex) -> SendingSpeed {
+        let mut cached = self.sending_speed.lock();
+        if let Some((speed, _)) = cached.filter(|(_, time)| time.elapsed() < UPDATE_INTERVAL) {
+            return speed;
         }
         let meters = self.meters.lock();
-        let peers = meters.iter().filter(|(node, _)| **node != local_index);
-        let latencies = peers.filter_map(|(_, meter)| {
-            find_recent_latency(meter.latency).max(meter.measure_silence())
-        });
-        cached.insert((compute_median(latencies).unwrap_or_default(), Instant::now())).0
+        let peers = meters.iter().filter(|(node, _)| **node != local_index).map(|(_, meter)| meter);
+        let find_latency =
+            |meter: &PeerMeter| find_recent_value(meter.latency).max(meter.measure_silence());
+        let speed = SendingSpeed {
+            latency: compute_median(peers.clone().filter_map(find_latency)).unwrap_or_default(),
+            recent_bytes: peers.map(|meter| decay_bytes(meter.recent_bytes)).sum(),
+        };
+        cached.insert((speed, Instant::now())).0
     }
 
-    pub fn record_sender_latency(&self, sender: NodeIndex, latency: Duration) {
-        self.reported_latencies.lock().insert(sender, (latency, Instant::now()));
+    pub fn record_sender_speed(&self, sender: NodeIndex, speed: SendingSpeed) {
+        self.reported_speeds.lock().insert(sender, (speed, Instant::now()));
     }
 
-    /// Whether this node's data takes far longer than that of the nodes from which it receives some.
+    /// Whether this node's data takes far longer than that of the nodes from which it receives some,
+    /// although it sends less. A node that merely has many uploads sends more.
     pub fn is_lagging_sender(&self, local_index: NodeIndex) -> bool {
-        let latency = self.get_sending_latency(local_index);
+        let SendingSpeed { latency, recent_bytes } = self.get_sending_speed(local_index);
         if latency < MIN_LAGGING_LATENCY {
             return false;
         }
-        let reports = self.reported_latencies.lock();
+        let reports = self.reported_speeds.lock();
         let others = reports.iter().filter(|(node, _)| **node != local_index);
-        let usual_latency =
-            compute_median(others.filter_map(|(_, report)| find_recent_latency(Some(*report))));
+        let speeds = others.filter_map(|(_, report)| find_recent_value(Some(*report)));
+        let usual_latency = compute_median(speeds.clone().map(|speed| speed.latency));
         usual_latency.is_some_and(|usual| latency > usual.saturating_mul(LATENCY_FACTOR))
+            && Some(recent_bytes) < compute_median(speeds.map(|speed| speed.recent_bytes))
     }
 }

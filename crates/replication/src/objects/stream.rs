@@ -126,7 +126,7 @@ impl<'a> ReplicaSender<'a> {
     async fn send_chunk(&self, index: u64, bytes: Bytes) -> Result<(), StoreError> {
         let (state, upload, size_bytes) = (self.state, self.fanout.upload, bytes.len() as u64);
         let (mut calls, tenant, sole_reader) = (Vec::new(), self.tenant, self.sole_reader);
-        let sender_latency = state.get_sending_latency();
+        let sender_speed = state.get_sending_speed();
         for (chain_index, chain) in self.chains.iter().enumerate() {
             let (head, successors, bytes) = (chain[0], chain[1..].into(), bytes.clone());
             let request = WriteUploadChunk {
@@ -134,7 +134,7 @@ impl<'a> ReplicaSender<'a> {
                 tenant,
                 successors,
                 sole_reader,
-                sender_latency,
+                sender_speed,
                 index,
                 bytes,
             };

@@ -27,8 +27,8 @@ pub struct WriteCell {
     pub tenant: TenantId,
     pub shard_index: u8,
     pub row: u64,
-    /// How long the data of the uploading node takes to reach a typical peer.
-    pub sender_latency: std::time::Duration,
+    /// That of the uploading node.
+    pub sender_speed: crate::objects::SendingSpeed,
     pub cell: Cell,
 }
 

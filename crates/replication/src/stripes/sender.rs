@@ -119,8 +119,8 @@ impl ShardSender {
             let (cell, permit) = (get_cell(shard_index), permits.split_permit());
             let size_bytes = cell.bytes.len() as u64;
             let call = async move {
-                let (_permit, sender_latency) = (permit, state.get_sending_latency());
-                let request = WriteCell { upload, tenant, shard_index, row, sender_latency, cell };
+                let (_permit, sender_speed) = (permit, state.get_sending_speed());
+                let request = WriteCell { upload, tenant, shard_index, row, sender_speed, cell };
                 // A call to this node would copy the cell.
                 match node == state.local_index {
                     true => handle_write_cell(state.clone(), node, request).await,

@@ -26,9 +26,9 @@ pub fn register_handlers(state: &Arc<State>) {
 pub async fn handle_write_cell(
     state: Arc<State>,
     sender: NodeIndex,
-    WriteCell { upload, tenant, shard_index, row, sender_latency, cell }: WriteCell,
+    WriteCell { upload, tenant, shard_index, row, sender_speed, cell }: WriteCell,
 ) -> Option<()> {
-    state.incoming_uploads.peer_meters.record_sender_latency(sender, sender_latency);
+    state.incoming_uploads.peer_meters.record_sender_speed(sender, sender_speed);
     let create_writer = || state.store.create_shard_writer(shard_index).map(UploadWriter::Shard);
     let upload = state.open_upload(upload, tenant, create_writer)?;
     let UploadWriter::Shard(writer) = upload.writer.lock().clone()? else { return None };

@@ -37,7 +37,7 @@ pub struct StripePlan {
 struct StripeUpload {
     code: StripeCode,
     sender: ShardSender,
-    /// `None` unless this node is the blob's home, and after a storage error.
+    /// `None` unless this node is one of the blob's first holders, and after a storage error.
     cache_writer: Mutex<Option<BlobWriter>>,
     /// By chunk index.
     chunk_hashes: Mutex<BTreeMap<u64, Hash>>,
@@ -168,8 +168,10 @@ impl State {
     ) -> Result<Handle, StoreError> {
         let Stripe { handle: planned, code, position } = location.stripe;
         let home = self.get_view().select_home(position).ok_or(StoreError::Unavailable)?;
-        // The cached copy must not take the space for this node's shard.
-        let is_cached = home == self.local_index && self.store.has_space_for(2 * planned.size);
+        // A client that passes over the home uses the next holders. Without a plain copy, those would
+        // read 12 shards to rebuild one. The copy must not take the space for this node's shard.
+        let is_cached = self.get_view().select_holders(position).contains(&self.local_index)
+            && self.store.has_space_for(2 * planned.size);
         let cache_writer = is_cached.then(|| self.store.create_blob_writer(None));
         let upload = Arc::new(StripeUpload {
             code,
@@ -196,12 +198,20 @@ impl State {
         }
 
         let _pin = self.store.pin(handle.hash);
-        let finish_cache = async {
+        let finish_cache = async || {
             let writer = upload.cache_writer.lock().take()?;
             writer.finish(Some(handle.hash), Retention::Cached).await.ok()
         };
-        let (synced_nodes, _) =
-            futures::join!(upload.sender.finish_shards(location.stripe, &hashes), finish_cache);
+        let finish_shards = upload.sender.finish_shards(location.stripe, &hashes);
+        let synced_nodes = if home == self.local_index {
+            futures::join!(finish_shards, finish_cache()).0
+        } else {
+            let synced_nodes = finish_shards.await;
+            if synced_nodes.len() < location.holders.len() {
+                finish_cache().await;
+            }
+            synced_nodes
+        };
         let lagging_nodes = upload.sender.fanout.list_lagging_nodes();
         drop(upload);
         phases.replaced_count = lagging_nodes.len();

@@ -185,10 +185,8 @@ async fn only_a_home_that_is_slower_than_the_others_reports_lag() {
         let watch_nodes = async {
             loop {
                 sleep(Duration::from_millis(100)).await;
-                lagging_nodes.extend((0..20).filter(|node| {
-                    let state = &cluster.get_replication(*node).state;
-                    state.incoming_uploads.peer_meters.is_lagging_sender(*node)
-                }));
+                lagging_nodes
+                    .extend((0..20).filter(|node| cluster.get_replication(*node).is_lagging()));
             }
         };
         tokio::select! {
