@@ -8,6 +8,8 @@ use tokio::time::Instant;
 
 /// An older latency says nothing about the present load.
 const SAMPLE_LIFETIME: Duration = Duration::from_secs(2);
+/// Outlasts the period in which a node that was replaced as a holder receives no reports.
+const REPORT_LIFETIME: Duration = Duration::from_secs(15);
 const UPDATE_INTERVAL: Duration = Duration::from_millis(50);
 /// A sender lags if its latency exceeds this, and `LATENCY_FACTOR` times that of the other senders.
 const MIN_LAGGING_LATENCY: Duration = Duration::from_millis(400);
@@ -51,8 +53,8 @@ impl PeerMeter {
     }
 }
 
-fn find_recent_value<T>(sample: Option<(T, Instant)>) -> Option<T> {
-    sample.filter(|(_, time)| time.elapsed() < SAMPLE_LIFETIME).map(|(value, _)| value)
+fn find_recent_value<T>(sample: Option<(T, Instant)>, lifetime: Duration) -> Option<T> {
+    sample.filter(|(_, time)| time.elapsed() < lifetime).map(|(value, _)| value)
 }
 
 fn decay_bytes(sample: Option<(u64, Instant)>) -> u64 {
@@ -118,8 +120,9 @@ impl PeerMeters {
         }
         let meters = self.meters.lock();
         let peers = meters.iter().filter(|(node, _)| **node != local_index).map(|(_, meter)| meter);
-        let find_latency =
-            |meter: &PeerMeter| find_recent_value(meter.latency).max(meter.measure_silence());
+        let find_latency = |meter: &PeerMeter| {
+            find_recent_value(meter.latency, SAMPLE_LIFETIME).max(meter.measure_silence())
+        };
         let speed = SendingSpeed {
             latency: compute_median(peers.clone().filter_map(find_latency)).unwrap_or_default(),
             recent_bytes: peers.map(|meter| decay_bytes(meter.recent_bytes)).sum(),
@@ -140,9 +143,40 @@ impl PeerMeters {
         }
         let reports = self.reported_speeds.lock();
         let others = reports.iter().filter(|(node, _)| **node != local_index);
-        let speeds = others.filter_map(|(_, report)| find_recent_value(Some(*report)));
+        let speeds =
+            others.filter_map(|(_, report)| find_recent_value(Some(*report), REPORT_LIFETIME));
         let usual_latency = compute_median(speeds.clone().map(|speed| speed.latency));
         usual_latency.is_some_and(|usual| latency > usual.saturating_mul(LATENCY_FACTOR))
             && Some(recent_bytes) < compute_median(speeds.map(|speed| speed.recent_bytes))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use futures::future::join_all;
+
+    /// Node 0 sends `size_bytes` to a peer for each of `latencies_ms`, and the other senders report 300 ms
+    /// and 100 MB.
+    async fn is_lagging_after(latencies_ms: [u64; 3], size_bytes: u64) -> bool {
+        let meters = PeerMeters::default();
+        let speed = SendingSpeed { latency: Duration::from_millis(300), recent_bytes: 100_000_000 };
+        (1..4).for_each(|sender| meters.record_sender_speed(sender, speed));
+        let send_data = async |(node, latency_ms)| {
+            let started_at = Instant::now();
+            meters.start_call(node);
+            tokio::time::sleep(Duration::from_millis(latency_ms)).await;
+            meters.end_call(node, started_at, size_bytes);
+        };
+        join_all((1..).zip(latencies_ms).map(send_data)).await;
+        meters.is_lagging_sender(0)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_sender_lags_only_if_it_is_late_to_most_peers_and_sends_less_than_others() {
+        assert!(is_lagging_after([900, 1000, 1100], 10_000_000).await);
+        assert!(!is_lagging_after([900, 1000, 1100], 100_000_000).await);
+        assert!(!is_lagging_after([450, 500, 550], 10_000_000).await);
+        assert!(!is_lagging_after([100, 100, 1500], 10_000_000).await);
     }
 }

@@ -171,29 +171,3 @@ async fn a_uniformly_slow_cluster_replaces_hardly_any_holder() {
         assert!(misplaced_count <= blobs.len() / 50, "{misplaced_count} of {size_bytes} bytes");
     }
 }
-
-#[tokio::test(start_paused = true)]
-async fn only_a_home_that_is_slower_than_the_others_reports_lag() {
-    for (home_bytes_per_second, expected_nodes) in [(2 << 20, &[HOME][..]), (32 << 20, &[])] {
-        let cluster = start_limited_cluster(20, 32 << 20);
-        cluster.network.limit_link(HOME, home_bytes_per_second);
-        let upload_blob = async |node: NodeIndex| {
-            let position = ClusterView::find_owned_position(node, 0);
-            cluster.upload_at_home(&create_blob(node.into(), 24 << 20), position).await
-        };
-        let mut lagging_nodes = std::collections::BTreeSet::new();
-        let watch_nodes = async {
-            loop {
-                sleep(Duration::from_millis(100)).await;
-                lagging_nodes
-                    .extend((0..20).filter(|node| cluster.get_replication(*node).is_lagging()));
-            }
-        };
-        tokio::select! {
-            biased;
-            _ = join_all((0..20).map(upload_blob)) => {}
-            () = watch_nodes => {}
-        }
-        assert_eq!(Vec::from_iter(lagging_nodes), expected_nodes);
-    }
-}
