@@ -140,7 +140,7 @@ pub struct CheckSpace {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Readiness {
     Ready,
-    /// It has space, but an upload has just given it up.
+    /// It has space, but uploads have just given it up.
     Lagging,
     NoSpace,
 }

@@ -57,9 +57,9 @@ impl StragglerTimer {
     }
 }
 
-/// Returns the result of each of `calls`, or `None` if it is a straggler. There may always be one.
+/// Returns the result of each of `calls`, or `None` if it is a straggler.
 pub async fn join_prompt_calls<T>(calls: Vec<impl Future<Output = T>>) -> Vec<Option<T>> {
-    let mut timer = StragglerTimer::new(calls.len().max(REQUESTS_PER_STRAGGLER));
+    let mut timer = StragglerTimer::new(calls.len());
     let mut results = Vec::from_iter(calls.iter().map(|_| None));
     let calls = calls.into_iter().enumerate().map(|(index, call)| call.map(move |r| (index, r)));
     let (mut pending_calls, mut deadline) = (FuturesUnordered::from_iter(calls), None);

@@ -22,15 +22,19 @@ const MAX_INCOMING_UPLOAD_COUNT: u64 = 1024;
 /// Each takes a thread. With hundreds of those, a core has no time for heartbeats.
 const CONCURRENT_WRITE_COUNT: usize = 4;
 const REMEMBERED_ABORT_COUNT: usize = 4096;
-/// A node reports itself as lagging for this multiple of the lag for which an upload gave it up.
+/// A report that an upload gave this node up counts for this multiple of the lag.
 const LAG_PERIOD_FACTOR: u32 = 4;
+/// One report may stem from the stall of one connection.
+const MIN_LAG_REPORT_COUNT: usize = 2;
 const MAX_LAG_PERIOD: Duration = Duration::from_secs(10);
 
 pub struct IncomingUploads {
     uploads: Mutex<Map<UploadId, Arc<IncomingUpload>>>,
-    /// The latest last, each with its lag. An abort may overtake chunks, which must not start a new copy.
-    aborted_uploads: Mutex<VecDeque<(UploadId, Option<Duration>)>>,
-    lagging_until: Mutex<Option<Instant>>,
+    /// The latest last, each with its sender and lag if it lagged.
+    /// An abort may overtake chunks, which must not start a new copy.
+    aborted_uploads: Mutex<VecDeque<(UploadId, Option<(NodeIndex, Duration)>)>>,
+    /// The senders that have given this node up, each with the time until which that counts.
+    lag_reports: Mutex<Map<NodeIndex, Instant>>,
     pub(super) started_count: AtomicU64,
     pub peer_meters: PeerMeters,
     pub write_permits: Semaphore,
@@ -40,12 +44,12 @@ pub struct IncomingUploads {
 impl Default for IncomingUploads {
     fn default() -> Self {
         let write_permits = Semaphore::new(CONCURRENT_WRITE_COUNT);
-        let (uploads, aborted_uploads, lagging_until, started_count, peer_meters) =
+        let (uploads, aborted_uploads, lag_reports, started_count, peer_meters) =
             Default::default();
         Self {
             uploads,
             aborted_uploads,
-            lagging_until,
+            lag_reports,
             started_count,
             peer_meters,
             write_permits,
@@ -55,10 +59,11 @@ impl Default for IncomingUploads {
 }
 
 impl IncomingUploads {
-    fn record_lag(&self, lag: Option<Duration>) {
-        let period = lag.map(|lag| lag.saturating_mul(LAG_PERIOD_FACTOR).min(MAX_LAG_PERIOD));
-        let mut lagging_until = self.lagging_until.lock();
-        *lagging_until = (*lagging_until).max(period.map(|period| Instant::now() + period));
+    fn record_lag(&self, report: Option<(NodeIndex, Duration)>) {
+        let Some((sender, lag)) = report else { return };
+        let expiry = Instant::now() + lag.saturating_mul(LAG_PERIOD_FACTOR).min(MAX_LAG_PERIOD);
+        let mut reports = self.lag_reports.lock();
+        reports.entry(sender).and_modify(|time| *time = expiry.max(*time)).or_insert(expiry);
     }
 
     #[cfg(test)]
@@ -93,9 +98,11 @@ impl State {
         self.is_voter() && self.store.has_space_for(size_bytes)
     }
 
-    /// Whether new uploads should pass over this node. One sender's finding thus reaches all others.
+    /// Whether new uploads should pass over this node. Some senders' finding thus reaches all others.
     pub fn is_lagging(&self) -> bool {
-        self.incoming_uploads.lagging_until.lock().is_some_and(|time| time > Instant::now())
+        let mut reports = self.incoming_uploads.lag_reports.lock();
+        reports.retain(|_, expiry| *expiry > Instant::now());
+        reports.len() >= MIN_LAG_REPORT_COUNT
     }
 
     pub fn get_sending_speed(&self) -> SendingSpeed {
@@ -237,15 +244,16 @@ pub async fn handle_finish(
 
 pub async fn handle_abort(
     state: Arc<State>,
-    _sender: NodeIndex,
+    sender: NodeIndex,
     request: AbortUpload,
 ) -> Option<()> {
+    let report = request.lag.map(|lag| (sender, lag));
     let mut aborted_uploads = state.incoming_uploads.aborted_uploads.lock();
     if aborted_uploads.len() == REMEMBERED_ABORT_COUNT {
         aborted_uploads.pop_front();
     }
-    aborted_uploads.push_back((request.upload, request.lag));
+    aborted_uploads.push_back((request.upload, report));
     drop(aborted_uploads);
-    state.incoming_uploads.record_lag(request.lag);
+    state.incoming_uploads.record_lag(report);
     state.close_upload(request.upload).map(drop)
 }

@@ -6,7 +6,6 @@
 use super::incoming::handle_write_chunk;
 use super::{Fanout, Grant, Offer, ReplacementLimit, UploadPhases};
 use crate::messages::{CheckSpace, FinishUpload, Readiness, UploadId, WriteUploadChunk};
-use crate::slow_nodes::join_prompt_calls;
 use crate::state::{State, log_storage_error};
 use crate::{ExpectedBlob, StoreError};
 use bytes::{Bytes, BytesMut};
@@ -304,14 +303,10 @@ impl State {
                 true => self.can_store_blob(size_bytes).then_some(Readiness::Ready),
                 false => self.call(node, CheckSpace { size_bytes }, 0).await,
             };
-            let calls = Vec::from_iter(candidates.iter().copied().map(check_space));
+            let replies = join_all(candidates.iter().copied().map(check_space)).await;
             let may_bypass = may_bypass && bypassed_nodes.len() < REPLICA_COUNT - 1;
-            let replies = match may_bypass && calls.len() == REPLICA_COUNT {
-                true => join_prompt_calls(calls).await,
-                false => join_all(calls).await.into_iter().map(Some).collect(),
-            };
             for (node, reply) in candidates.drain(..).zip(replies) {
-                match reply.unwrap_or(Some(Readiness::Lagging)) {
+                match reply {
                     Some(Readiness::Lagging) if may_bypass => bypassed_nodes.push(node),
                     Some(Readiness::Ready | Readiness::Lagging) => holders.push(node),
                     Some(Readiness::NoSpace) | None => {}

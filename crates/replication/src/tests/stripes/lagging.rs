@@ -114,19 +114,28 @@ async fn a_lagging_holder_is_used_if_its_failure_domain_has_no_substitute() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn other_homes_send_nothing_to_a_holder_that_was_given_up() {
+async fn other_homes_send_nothing_to_a_holder_that_two_have_given_up() {
     let cluster = start_limited_cluster(18, LINK_BYTES_PER_SECOND);
     let slow_node = cluster.slow_down_second_holder();
-    cluster.upload_at_home(&create_blob(1, STRIPED_BLOB_BYTES), get_home_position()).await;
+    let find_position = |homes: &[NodeIndex], holder_count: usize| {
+        let mut positions = (0..).map(|seed| create_key(seed).get_prefix());
+        let position = positions.find(|position| {
+            let holders = cluster.select_stripe_holders(*position);
+            !homes.contains(&holders[0]) && holders[1..holder_count].contains(&slow_node)
+        });
+        (position.unwrap(), cluster.select_stripe_holders(position.unwrap())[0])
+    };
+    let (second_position, second_home) = find_position(&[HOME], 16);
+    for (seed, position) in [(0, get_home_position()), (1, second_position)] {
+        assert!(!cluster.get_replication(slow_node).state.is_lagging());
+        cluster.upload_at_home(&create_blob(seed, STRIPED_BLOB_BYTES), position).await;
+    }
     // With a fast link, no upload would give it up again.
     cluster.network.heal();
     for (seed, size_bytes, holder_count) in [(2, 12 << 20, 16), (3, 2 << 20, 3)] {
-        let position = (0..).map(|seed| create_key(seed).get_prefix()).find(|position| {
-            let holders = cluster.select_stripe_holders(*position);
-            holders[0] != HOME && holders[1..holder_count].contains(&slow_node)
-        });
+        let (position, _) = find_position(&[HOME, second_home], holder_count);
         let blob = create_blob(seed, size_bytes);
-        cluster.upload_at_home(&blob, position.unwrap()).await;
+        cluster.upload_at_home(&blob, position).await;
         let mut holders = cluster.list_shard_holders(&blob);
         holders.extend(cluster.list_object_holders(&blob.handle().hash));
         assert!(holders.len() == holder_count && !holders.contains(&slow_node), "{holders:?}");

@@ -1,0 +1,53 @@
+# Uploads and slow nodes
+
+[The manual](../docs/uploads.md) has the resulting design.
+
+## Problem
+
+On 96 machines that all upload at once, 310 GB of 64 and 128 MB took 56 s against a limit of 25 s, and 300 GB of a few MB took 133 s against 32 s. The machines were
+40 to 64% idle. Their links carry 117 to 433 MB/s, with a median of 290. The limits assume the median link, but every machine had to move the same bytes.
+
+| upload | GB that each machine sends | at 290 MB/s | at 117 MB/s | measured |
+| --- | --- | --- | --- | --- |
+| striped | 7.4 | 25 s | 63 s | 56 s |
+| replicated | 9.4 | 32 s | 80 s | 133 s |
+
+So the slowest link alone can explain the first, and most of the second. It has to carry less, which no amount of overlap achieves. An upload waited in these places:
+
+- A row waited for all 16 holders, and held one of the node's eight row permits meanwhile. So one holder stalled the node's other uploads too.
+- A chain of replicas ran at the rate of its slowest link.
+- A request kept one of the client's 16 slots through the syncs, the record and two read barriers. With 96 nodes, each barrier takes up to 0.28 s.
+- A client never left a home that answered its probes.
+- The striped blobs of one batch were stored one after another, and the benchmark generated a batch only after the previous upload.
+
+## Options
+
+| question | chosen | rejected, and why |
+| --- | --- | --- |
+| When does a holder lag? | The upload has waited for it alone, and its rate over all uploads of the sender is low | Latency alone, by reasoning. The largest of 16 exponential delays is five times their median, and a peer with a long queue is late without being slow. |
+| How does the substitute get its copy? | Afterwards, by the path for a failed holder | Switching at once needs the acknowledged rows again, and a second mechanism. |
+| How do other senders learn of it? | The replaced node says so in its answers to surveys | A table on each sender. It meets a given holder once in 5 s, and plans 16 blobs before it has learned anything. |
+| Chain or fan-out for replicas? | Fan-out up to 16 MiB, if the receiver is a holder | A chain has no peer to compare with, and a node's delay includes its successor's. Fan-out doubles what the home sends, so it depends on rerouting. |
+| Does a rerouted object get a new position? | No | That separates a series, and moves the cost into every job. |
+| When are substitutes' copies moved? | After 20 s without uploads and jobs | At once, they load the link that was avoided. Never moving them would leave shards where the checks after a restart do not look. |
+| A lower stripe threshold? | No | It would save a quarter of the small blobs' bytes, but [the job took 8.2 s instead of 4.7 s](imports.md#what-an-upload-waits-for). That was not measured again. |
+| Several `upload` commands at once in the benchmark? | No | It would hide the tail of each command, which users have too. |
+
+## Measurements
+
+RESULTS
+
+## Wrong guesses
+
+- **The client can find a slow home.** It can, but only after 2.5 times a request's usual duration. In a saturated cluster that was 28 s into a run of 45 s. Homes now compare themselves.
+- **A home with a high latency should refuse uploads.** That included every home with many uploads, and each rerouted stripe crosses the network once more.
+  The bytes sent for a byte rose from 2.57 to 3.41, and the last client took 47 s instead of 39 s. A home must now also send less than its peers.
+- **The slow node's inbound link is the problem.** With stripes it is the outbound one, which carries its own client's bytes and the shards of its homes. No holder was replaced in that run.
+- An abort overtakes the cells that are queued for a slow holder. Those opened the upload again, and its file stayed for 5 to 10 minutes. Holders now remember aborted uploads.
+
+## What stands in the way
+
+- A machine's own client sends 3.2 GB, which takes 27 s on the slowest link. A home must also receive its inputs, or the job fetches them. Only a placement that knows
+  the links' rates can give a slow machine fewer homes.
+- The thresholds let a node be two to three times slower before anything is moved, and the slowest machine is 2.5 times slower. They have not been tuned on machines.
+- Cells are still copied once for serialization and once for alignment, about 0.2 s of CPU time for a GB.
