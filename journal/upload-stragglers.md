@@ -35,7 +35,32 @@ So the slowest link alone can explain the first, and most of the second. It has 
 
 ## Measurements
 
-RESULTS
+All are single runs on one machine, whose 32 cores had a load of 40 to 190 from other work. So only large differences mean anything. Nothing here ran on machines.
+
+With 20 nodes at 40 MB/s and one holder at 4 MB/s, 19 inputs of 64 MiB took 6.2 s, against 5.3 s without the slow holder. That ratio was 4.0, and is 1.15. The gain is that of
+replacing holders, since the slow node was no home.
+
+The other runs had 26 nodes in their own network namespaces, with `tbf` in both directions. The kernel had no `netem`, so the only latency was that of the queues.
+*Uneven* links have 1/24 of the machines' rates, from 4.9 to 17 MB/s, and every node runs a client. Times are those of the median and the last client.
+
+| case | version | seconds | bytes sent for a byte | blobs with a bypassed holder |
+| --- | --- | --- | --- | --- |
+| One client, 220 blobs of about 2 MB, 290 MB/s | before | 3.3 | 2.99 | |
+| | overlap, and replaced holders | 2.9 | 3.01 | 4% |
+| Blobs of 2 MB, 12 MB/s, and one node at 1.2 MB/s | before | not finished after 170 | | |
+| | also refusing homes | 29, 82 | 3.84 | 34% |
+| Blobs of 2 MB, uneven | before | 21, 27 | 3.04 | |
+| | overlap, and replaced holders | 21, 26 | 3.19 | 33% |
+| | also refusing homes, at a load of 190 | 31, 34 | 3.45 | 42% |
+| Blobs of 24 MB, uneven | before | 22, 33 | 2.30 | |
+| | overlap, and replaced holders | 20, 36 | 2.28 | 6% |
+| | also refusing homes, at a load of 190 | 26, 33 | 2.31 | 21% |
+
+**A node that is ten times slower is avoided. One that is 2.5 times slower gains nothing in these runs.** They have one or two blobs on a node at a time, and a few packets in flight
+on a connection, so they resemble the machines only roughly.
+
+The share of bypassed holders was too high, since each needs a handoff. Afterwards, a node needed reports from two senders before others bypass it, and a late answer no longer
+bypassed the holder of a replica. That was not measured. Neither were the omitted read barrier, the deferred handoffs and the benchmark's overlapped generation.
 
 ## Wrong guesses
 
