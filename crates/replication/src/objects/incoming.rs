@@ -28,11 +28,13 @@ const LAG_PERIOD_FACTOR: u32 = 4;
 const MIN_LAG_REPORT_COUNT: usize = 2;
 const MAX_LAG_PERIOD: Duration = Duration::from_secs(10);
 
+/// A sender that has given this node up, and how long it had waited.
+type LagReport = (NodeIndex, Duration);
+
 pub struct IncomingUploads {
     uploads: Mutex<Map<UploadId, Arc<IncomingUpload>>>,
-    /// The latest last, each with its sender and lag if it lagged.
-    /// An abort may overtake chunks, which must not start a new copy.
-    aborted_uploads: Mutex<VecDeque<(UploadId, Option<(NodeIndex, Duration)>)>>,
+    /// The latest last. An abort may overtake chunks, which must not start a new copy.
+    aborted_uploads: Mutex<VecDeque<(UploadId, Option<LagReport>)>>,
     /// The senders that have given this node up, each with the time until which that counts.
     lag_reports: Mutex<Map<NodeIndex, Instant>>,
     pub(super) started_count: AtomicU64,
@@ -59,7 +61,7 @@ impl Default for IncomingUploads {
 }
 
 impl IncomingUploads {
-    fn record_lag(&self, report: Option<(NodeIndex, Duration)>) {
+    fn record_lag(&self, report: Option<LagReport>) {
         let Some((sender, lag)) = report else { return };
         let expiry = Instant::now() + lag.saturating_mul(LAG_PERIOD_FACTOR).min(MAX_LAG_PERIOD);
         let mut reports = self.lag_reports.lock();
