@@ -86,7 +86,7 @@ impl ApiError {
                 let message = format!("{subject} names a different submission: {options}");
                 Self::new(ErrorCode::Conflict, message)
             }
-            // A quota on queued work frees up as the tenant's jobs finish.
+            // Such a quota frees up as the tenant's jobs or uploads end.
             JobError::OverQuota(message) => {
                 Self::new(ErrorCode::Overloaded, format!("quota exceeded: {message}"))
             }

@@ -56,11 +56,10 @@ impl GatewayState {
         let replication = self.node.replication();
         let refusal =
             match replication.run_within_quota(tenant, limit_bytes, contents, upload).await {
-                Err(refusal @ QuotaError::Exceeded { stored_bytes, .. })
-                    if hash.is_none() && size_bytes <= stored_bytes =>
-                {
-                    convert_quota_error(refusal)
-                }
+                Err(
+                    refusal @ (QuotaError::Exceeded { stored_bytes, .. }
+                    | QuotaError::Reserved { stored_bytes, .. }),
+                ) if hash.is_none() && size_bytes <= stored_bytes => convert_quota_error(refusal),
                 result => return Ok(result.map_err(convert_quota_error)??),
             };
 

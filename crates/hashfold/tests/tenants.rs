@@ -554,6 +554,32 @@ fn tenants_that_fill_the_job_table_block_no_other_and_the_operator_cancels_their
 }
 
 #[test]
+fn retry_of_a_silent_upload_is_delayed_and_not_refused_for_its_first_attempt() {
+    use std::io::{Read, Write};
+    let cluster = Cluster::start(1);
+    let (token, endpoint) =
+        (cluster.create_token("alpha", "submitter"), cluster.get_node(0).endpoint);
+    cluster.expect_success(&["tenant", "set-quotas", "alpha", "--storage-bytes", "48000"]);
+    let send_upload =
+        |body: &[u8]| common::send_request(&endpoint, Some(&token), "PUT /v1/objects", body);
+    let mut connection =
+        std::net::TcpStream::connect(endpoint.trim_start_matches("http://")).unwrap();
+    let headers =
+        format!("Authorization: Bearer {token}\r\nContent-Length: 32000\r\nExpect: 100-continue");
+    write!(connection, "PUT /v1/objects HTTP/1.1\r\nHost: node\r\n{headers}\r\n\r\n").unwrap();
+    // The node asks for the body once it has the reservation.
+    let mut status_line = [0; 12];
+    connection.read_exact(&mut status_line).unwrap();
+    assert_eq!(&status_line, b"HTTP/1.1 100");
+    connection.write_all(&[b'a'; 24_000]).unwrap();
+    send_upload(&[b'a'; 32_000]).expect_status(429);
+    send_upload(&[b'a'; 48_001]).expect_status(403);
+    drop(connection);
+    common::wait_until("the end of the reservation", || send_upload(&[b'a'; 32_000]).status == 200);
+    send_upload(&[b'b'; 32_000]).expect_status(403);
+}
+
+#[test]
 fn a_delayed_change_of_quotas_spares_later_ones() {
     let cluster = Cluster::start(1);
     cluster.create_token("alpha", "admin");

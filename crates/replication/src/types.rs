@@ -247,6 +247,12 @@ pub enum QuotaError {
          storage_bytes = {limit_bytes}"
     )]
     Exceeded { limit_bytes: u64, stored_bytes: u64, size_bytes: u64 },
+    /// The upload fits beside the stored bytes. A reservation may be that of its own failed attempt.
+    #[error(
+        "the tenant's uploads in progress reserve {reserved_bytes} bytes, so {size_bytes} more \
+         besides its {stored_bytes} do not fit the quota storage_bytes = {limit_bytes} until they end"
+    )]
+    Reserved { limit_bytes: u64, stored_bytes: u64, reserved_bytes: u64, size_bytes: u64 },
     #[error("the tenant's stored bytes cannot be measured now")]
     Unavailable,
 }

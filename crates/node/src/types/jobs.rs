@@ -59,6 +59,7 @@ impl From<QuotaError> for JobError {
     fn from(error: QuotaError) -> Self {
         match error {
             QuotaError::Exceeded { .. } => Self::StorageQuotaExceeded(error.to_string()),
+            QuotaError::Reserved { .. } => Self::OverQuota(error.to_string()),
             QuotaError::Unavailable => Self::Unavailable(error.to_string()),
         }
     }

@@ -55,6 +55,8 @@ struct Reservation {
 #[derive(Clone, Copy)]
 struct Bound {
     size_bytes: u64,
+    /// The part of `size_bytes` that its measurement found stored, and not merely reserved.
+    stored_bytes: u64,
     /// When its measurement began.
     measured_at: Instant,
     /// In a later view, another quota coordinator may have admitted uploads.
@@ -153,7 +155,7 @@ impl State {
                 () = renew_until_expired(expires_at) => {}
                 output = &mut upload => break output,
             }
-            // `Exceeded` would tell the caller that the upload's body is unread.
+            // A refusal would tell the caller that the upload's body is unread.
             expires_at = request_admission().await.map_err(|_| QuotaError::Unavailable)?;
         };
         // Awaited, so that the client's next upload is not counted against this one twice.
@@ -228,7 +230,7 @@ impl State {
         let stored = self.select_counted_objects(tenant, &stored).await;
         let reserved_bytes = sum_sizes(unhashed_bytes, objects.difference(&stored));
         let size_bytes = measured_bytes.saturating_add(reserved_bytes);
-        Some(Bound { size_bytes, measured_at, view_version })
+        Some(Bound { size_bytes, stored_bytes: measured_bytes, measured_at, view_version })
     }
 }
 
@@ -352,8 +354,16 @@ async fn update_reservation(
     }
     let adds_nothing = unadmitted_bytes == 0 && !contents.objects.is_empty();
     if !has_room(&bound, size_bytes) && !adds_nothing {
-        let stored_bytes = bound.size_bytes;
-        return Some(Err(QuotaError::Exceeded { limit_bytes, stored_bytes, size_bytes }));
+        // Other uploads may still fail, so the refusal is final only if it holds without them.
+        let objects = ObjectSet::from_iter(contents.objects.iter().copied());
+        let stored = state.select_counted_objects(tenant, &objects).await;
+        let size_bytes = sum_sizes(contents.unhashed_bytes, objects.difference(&stored));
+        let (stored_bytes, reserved_bytes) =
+            (bound.stored_bytes, bound.size_bytes - bound.stored_bytes);
+        return Some(Err(match stored_bytes.saturating_add(size_bytes) <= limit_bytes {
+            true => QuotaError::Reserved { limit_bytes, stored_bytes, reserved_bytes, size_bytes },
+            false => QuotaError::Exceeded { limit_bytes, stored_bytes, size_bytes },
+        }));
     }
     *last_bound = Some(Bound { size_bytes: bound.size_bytes + size_bytes, ..bound });
     let (renewed_at, admission_view_version) = (Instant::now(), Some(view_version));

@@ -61,6 +61,35 @@ async fn slow_uploads_count_until_they_end() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_refusal_is_final_only_if_it_holds_without_the_reservations() {
+    let cluster = TestCluster::start(5);
+    upload_blob(&cluster, 0, 0).await.unwrap();
+    let describe_blob = |size_bytes| (create_blob(1, size_bytes).handle().hash, size_bytes as u64);
+    let stored_blob = (create_blob(0, 100).handle().hash, 100);
+    let [first_node, second_node] = [1, 2].map(|node| cluster.get_replication(node));
+    let stalled_attempt =
+        first_node.run_within_quota(TENANT, 1000, 600, sleep(Duration::from_secs(60)));
+    let retries = async {
+        sleep(Duration::from_secs(1)).await;
+        let (limit_bytes, stored_bytes, reserved_bytes) = (1000, 100, 600);
+        let reserved =
+            QuotaError::Reserved { limit_bytes, stored_bytes, reserved_bytes, size_bytes: 900 };
+        let exceeded = QuotaError::Exceeded { limit_bytes, stored_bytes, size_bytes: 901 };
+        for (contents, expected) in [
+            (900.into(), reserved),
+            (901.into(), exceeded),
+            (UploadContents::from_iter([describe_blob(900), stored_blob]), reserved),
+            (UploadContents::from_iter([describe_blob(901), stored_blob]), exceeded),
+        ] {
+            let result = second_node.run_within_quota(TENANT, 1000, contents, async {}).await;
+            assert_eq!(result, Err(expected));
+        }
+    };
+    assert_eq!(tokio::join!(stalled_attempt, retries).0, Ok(()));
+    assert_eq!(second_node.run_within_quota(TENANT, 1000, 900, async {}).await, Ok(()));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_cancelled_upload_returns_its_reservation() {
     let cluster = TestCluster::start(5);
     let uploads = join_all((0..10).map(|seed| upload_blob(&cluster, seed, 60)));

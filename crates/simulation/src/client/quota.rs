@@ -47,7 +47,7 @@ impl Client {
                     .run_within_quota(QUOTA_TENANT, LIMIT_BYTES, size_bytes, storing)
                     .await
                 {
-                    Err(QuotaError::Exceeded { .. }) => Ok(false),
+                    Err(QuotaError::Exceeded { .. } | QuotaError::Reserved { .. }) => Ok(false),
                     result => {
                         result.map_err(describe_error)?.map(|()| true).map_err(describe_error)
                     }
