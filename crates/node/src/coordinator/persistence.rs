@@ -178,8 +178,9 @@ impl RunDriver {
         let RunContext { tenant, job, .. } = *self.progress.context();
         let grant = self.coordinator.read_fencing_token(tenant, job).create_root_grant();
         let request = Persist { grant, values: values.collect() };
-        let coordinator = self.coordinator.clone();
+        let (coordinator, recording) = (self.coordinator.clone(), self.wait_for_output_records());
         self.spawn_event(async move {
+            recording.await;
             let call = coordinator.transport.call(holder, request, PERSIST_TIMEOUT);
             let reply = coordinator.control.run_while_up(holder, call).await.and_then(Result::ok);
             let results = (reply.filter(|results| results.len() == steps.len()))

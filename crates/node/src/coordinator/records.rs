@@ -3,10 +3,12 @@
 use super::Coordinator;
 use super::driver::{Event, RunDriver};
 use crate::billing::create_claim_record;
+use futures::{FutureExt, future::join_all};
 use hashfold_model::{Hash, Map, StatementId, StepRecord};
 use hashfold_scheduler::{ComputationRecord, PaymentStatus, RunContext};
 use std::time::Duration;
 use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
 
 /// Records are written when this many have settled, after `BATCH_DELAY`, or when no more will come.
 pub(super) const BATCH_SIZE: usize = 8192;
@@ -49,6 +51,8 @@ pub(super) struct RecordQueue {
     last_block_check: Instant,
     pub pending_read_count: u32,
     pub pending_write_count: u32,
+    /// Each is cancelled when its batch is acknowledged.
+    write_ends: Vec<CancellationToken>,
 }
 
 impl RecordQueue {
@@ -60,6 +64,7 @@ impl RecordQueue {
             last_block_check: now,
             pending_read_count: 0,
             pending_write_count: 0,
+            write_ends: Vec::new(),
         }
     }
 
@@ -119,9 +124,25 @@ impl RunDriver {
             let batch = RecordBatch { context: self.progress.context().clone(), records, claims };
             let coordinator = self.coordinator.clone();
             self.records.pending_write_count += 1;
-            self.spawn_event(
-                async move { Event::RecordsWritten(coordinator.write_batch(batch).await) },
-            );
+            let write_end = CancellationToken::new();
+            self.records.write_ends.retain(|end| !end.is_cancelled());
+            self.records.write_ends.push(write_end.clone());
+            self.spawn_event(async move {
+                let statuses = coordinator.write_batch(batch).await;
+                write_end.cancel();
+                Event::RecordsWritten(statuses)
+            });
         }
+    }
+
+    /// Resolves when a job with a budget may grant the outputs that have settled so far. A later run may
+    /// spend the budget on other steps, and finds the outputs to remove only by their records.
+    pub(super) fn wait_for_output_records(&mut self) -> impl Future<Output = ()> + use<> {
+        let mut write_ends = Vec::new();
+        if self.progress.context().budget.is_some() {
+            self.write_records(Instant::now(), true);
+            write_ends.clone_from(&self.records.write_ends);
+        }
+        join_all(write_ends.into_iter().map(CancellationToken::cancelled_owned)).map(drop)
     }
 }

@@ -382,6 +382,9 @@ impl Jobs {
             let report = build_report(progress, live, observer.options);
             let is_success = report.outputs.iter().all(|a| matches!(a.status, AnswerStatus::Ok(_)));
             let state = if is_success { EndState::Succeeded } else { EndState::Failed };
+            if !is_success && live.has_earlier_run() {
+                self.retention.remove_unreturned_outputs(entry, &report.outputs).await;
+            }
             let totals = live.status.lock().totals;
             let finish = self.create_finish_command(entry, state, totals, &report);
             let (settlement, finish) = tokio::join!(biased; settlement, finish);
@@ -494,6 +497,9 @@ impl Jobs {
                 self.wait_for_finish_retry().await;
                 continue;
             }
+            if live.has_earlier_run() {
+                self.retention.remove_unreturned_outputs(entry, &[]).await;
+            }
             observer.publish_status(&mut driver.progress);
             let report = build_report(&mut driver.progress, live, observer.options);
             let step_failure = live.status.lock().step_failure.clone();
@@ -527,6 +533,7 @@ impl Jobs {
         let is_description_lost = !live.cancel_requested.is_cancelled();
         let state = if is_description_lost { EndState::Failed } else { EndState::Cancelled };
         let report = StoredReport { is_description_lost, ..StoredReport::default() };
+        self.retention.remove_unreturned_outputs(entry, &[]).await;
         loop {
             let payments = self
                 .control

@@ -259,7 +259,7 @@ impl Retention {
             self.storage.hash_description(self.storage.load_any_job_graph(entry).await?).await;
         let outputs = list_outputs(&description.graph).into_iter();
         let keys: Vec<Hash> = outputs.map(|step| description.hashes[step as usize]).collect();
-        let records = self.replication.read_step_records(&keys, Effort::Fast).await;
+        let records = self.replication.read_step_records(&keys, Effort::Thorough).await;
         let recorded = records.iter().flatten().flat_map(|record| &record.evidence);
         // A conflict under a resolved key is not recorded under the computation hash.
         let faults = self.get_faults();

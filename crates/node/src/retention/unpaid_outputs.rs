@@ -1,22 +1,61 @@
-//! Removes the outputs that this node has granted for a cancelled job, and that the job has not paid for.
+//! Removes the outputs that were granted for a job, and that the job has not paid for.
 //!
-//! A worker that is paused or cut off misses the cancellation, and its grants may arrive after the job's
+//! A run grants an output once its ledger covers the price, but the ledger is not durable. A later run may
+//! spend the budget on other steps, so it removes the earlier grants before it ends the job.
+//!
+//! A worker that is paused or cut off misses a cancellation, and its grants may arrive after the job's
 //! last payment and after its release. Only that worker knows them. If it stops, the sweep removes them.
 
+use super::decision::Purpose;
 use super::{DeletionStatus, Retention};
 use crate::billing::Payments;
-use crate::types::JobError;
+use crate::logging::LogError;
+use crate::types::{Answer, JobError, JobSettings};
 use crate::worker::GrantedOutput;
-use hashfold_control::EndState;
-use hashfold_model::{JobId, Set};
+use hashfold_control::{EndState, JobEntry};
+use hashfold_model::{Hash, JobId, Set};
 use hashfold_replication::Effort;
 use std::time::Duration;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const RETRY_DELAY: Duration = Duration::from_secs(5);
+/// How long a job's end waits for the removal, which then continues alone.
+const REMOVAL_TIMEOUT: Duration = Duration::from_secs(30);
 
 impl Retention {
+    /// Removes the outputs of a job with a budget, apart from those that `answers` return and those that a
+    /// root needs. Call it before the job's end, so that the next run repeats it after a crash. While
+    /// their records are unreachable, the job ends anyway, and the sweep removes them.
+    pub(crate) async fn remove_unreturned_outputs(&self, entry: &JobEntry, answers: &[Answer]) {
+        let settings = JobSettings::decode(entry.id, &entry.spec);
+        if !settings.is_ok_and(|settings| settings.options.budget.is_some()) {
+            return;
+        }
+        let (retention, entry) = (self.clone(), entry.clone());
+        let results =
+            answers.iter().filter_map(Answer::get_result).map(|result| result.hash).collect();
+        let removal = async move {
+            let (tenant, reason) = (entry.spec.tenant, DeletionStatus::Result(entry.id));
+            let list_candidates = |hashes: Vec<Hash>| {
+                retention.list_release_candidates(
+                    tenant,
+                    hashes.into_iter().map(|hash| (hash, reason)).collect(),
+                )
+            };
+            // The job keeps its results only from their publication on.
+            let (_, returned_hashes) = list_candidates(results).await?;
+            let (mut candidates, outputs) =
+                list_candidates(retention.list_known_outputs(&entry).await?).await?;
+            candidates.retain(|hash| !returned_hashes.contains(hash));
+            let purpose = Purpose::Release { jobs: Set::default(), outputs };
+            retention.remove_objects(tenant, &purpose, &candidates).await
+        };
+        if let Ok(result) = timeout(REMOVAL_TIMEOUT, self.run_detached(removal)).await {
+            result.log_error("remove the unpaid outputs of a job");
+        }
+    }
+
     pub(super) async fn follow_cancelled_jobs(self) {
         loop {
             sleep(POLL_INTERVAL).await;

@@ -1,10 +1,12 @@
 //! A succeeded job's price depends on its graph alone, and a budget withholds what it does not pay for.
 
 use crate::harness::{Cluster, TENANT, create_step, parse_graph};
+use hashfold_control::Command;
 use hashfold_model::Kind;
 use hashfold_node::{JobOptions, JobState};
 use hashfold_replication::LocateError;
 use serde_json::{Value, json};
+use std::collections::BTreeSet;
 
 /// The output awaits a thunk with the inputs `failing` and `sibling`, and handles its failure. Each
 /// is the last step of a chain of the given length, so the shorter chain ends first.
@@ -115,6 +117,63 @@ async fn outputs_are_granted_and_returned_exactly_if_the_budget_pays_for_them() 
             cluster.get_gateway().replication().locate_objects(Some(TENANT), &[hash]).await;
         let expected = answer.get_result().ok_or(LocateError::NotFound);
         assert_eq!(results[0].clone().map(|location| location.handle), expected, "{answer:?}");
+    }
+}
+
+/// Crashes the coordinator once `granted_count` of 40 outputs are readable, under a budget for half of
+/// the steps. Returns how many outputs were readable then that the job does not return.
+async fn check_unpaid_outputs(has_inputs: bool, is_cancelled: bool, granted_count: usize) -> usize {
+    let mut cluster = Cluster::start(5).await;
+    let (mut lines, mut hashes) = (vec![cluster.upload_module("toolbox").await], Vec::new());
+    for index in 0..40 {
+        let (name, input) = (format!("output-{index}"), format!("input-{index}"));
+        let command = format!("spin {} echo {name}", 100_000 * (1 + index % 7));
+        hashes.push(Kind::Blob.hash_bytes(name.as_bytes()));
+        // Only the coordinator records such a step under its computation hash.
+        if has_inputs {
+            lines.push(create_step(&input, "toolbox", &command, &[]));
+            lines.push(create_step(&name, "toolbox", "concatenate", &[&input]));
+        } else {
+            lines.push(create_step(&name, "toolbox", &command, &[]));
+        }
+    }
+    let list_readable = async |cluster: &Cluster| {
+        let results =
+            cluster.get_gateway().replication().locate_objects(Some(TENANT), &hashes).await;
+        let readable = hashes.iter().zip(results).filter(|(_, result)| result.is_ok());
+        BTreeSet::from_iter(readable.map(|(hash, _)| *hash))
+    };
+    let options = JobOptions { budget: Some(cluster.compute_price(&lines) / 2), ..<_>::default() };
+    let job = cluster.submit_graph(&parse_graph(&lines), options).await;
+    let mut granted_hashes = BTreeSet::new();
+    while granted_hashes.len() < granted_count {
+        let Some(entry) = cluster.get_gateway().control().find_unfinished_job(job) else {
+            return 0;
+        };
+        granted_hashes = list_readable(&cluster).await;
+        if granted_hashes.len() >= granted_count {
+            cluster.crash_node(entry.coordinator);
+        }
+    }
+    if is_cancelled {
+        cluster.get_gateway().control().propose(Command::Cancel { job }).await.ok();
+    }
+    let report = cluster.wait_for_report(job).await;
+    let results = report.outputs.iter().filter_map(|answer| answer.get_result());
+    let returned_hashes = BTreeSet::from_iter(results.map(|result| result.hash));
+    let case = format!("{has_inputs}, {is_cancelled}, granted_count = {granted_count}");
+    assert_eq!(list_readable(&cluster).await, returned_hashes, "{case}");
+    granted_hashes.difference(&returned_hashes).count()
+}
+
+#[tokio::test(start_paused = true)]
+async fn outputs_that_a_crashed_coordinator_granted_are_readable_only_if_the_job_returns_them() {
+    for (has_inputs, is_cancelled) in [(false, false), (true, false), (true, true)] {
+        let mut removed_count = 0;
+        for granted_count in [1, 4, 8, 12, 16] {
+            removed_count += check_unpaid_outputs(has_inputs, is_cancelled, granted_count).await;
+        }
+        assert!(removed_count > 0, "no case has an unpaid output: {has_inputs}, {is_cancelled}");
     }
 }
 
