@@ -316,12 +316,8 @@ impl Cluster {
             |(node, _): &(NodeIndex, f64)| *node == index && !self.checker.has_suspect();
         let corruption = self.settings.corruption.filter(is_faulty);
         let probability = corruption.map_or(0.0, |(_, probability)| probability);
-        let engine = FakeEngine::new(
-            self.checker.clone(),
-            index,
-            probability,
-            self.random.lock().draw_seed(),
-        );
+        let engine =
+            FakeEngine::new(self.checker.clone(), probability, self.random.lock().draw_seed());
         let tasks = Tasks::simulated_with_span(tracing::error_span!(parent: None, "node", index));
         self.network.reconnect_node(index);
         let transport = self.network.attach(index, &tasks);

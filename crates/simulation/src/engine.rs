@@ -8,7 +8,7 @@ use crate::random::Random;
 use hashfold_model::rules::{compute_resolved_key, compute_tail_call_key};
 use hashfold_model::{
     Abort, Application, Argument, Completion, Engine, Execution, Failure, Handle, Hash, Host, Kind,
-    Limit, NodeIndex, Object, Operation, Outcome, Request, Thunk, Tree, TreeEntry, Usage, Value,
+    Limit, Object, Operation, Outcome, Request, Thunk, Tree, TreeEntry, Usage, Value,
 };
 use hashfold_oracle::Charge;
 use parking_lot::Mutex;
@@ -27,7 +27,6 @@ pub const AWAIT: &str = "await";
 
 pub struct FakeEngine {
     checker: Checker,
-    node: NodeIndex,
     /// The probability that a `COMBINE` returns random bytes, as faulty hardware would.
     corruption_probability: f64,
     random: Mutex<Random>,
@@ -95,14 +94,14 @@ fn parse_argument(application: &Application, index: usize) -> u64 {
 }
 
 impl FakeEngine {
-    pub fn new(checker: Checker, node: NodeIndex, corruption_probability: f64, seed: u64) -> Self {
+    pub fn new(checker: Checker, corruption_probability: f64, seed: u64) -> Self {
         let random = Mutex::new(Random::new(seed));
-        Self { checker, node, corruption_probability, random, charges: None }
+        Self { checker, corruption_probability, random, charges: None }
     }
 
     /// A correct engine that records what each execution must cost.
     pub fn create_reference() -> Self {
-        Self { charges: Some(Mutex::default()), ..Self::new(Checker::default(), 0, 0.0, 0) }
+        Self { charges: Some(Mutex::default()), ..Self::new(Checker::default(), 0.0, 0) }
     }
 
     pub fn take_charges(&self) -> Vec<Charge> {
@@ -204,10 +203,6 @@ impl Engine for FakeEngine {
         } else {
             self.run_procedure(request, host)
         };
-        if let Ok(completion) = &result {
-            self.checker.record_executor(compute_key(request), self.node);
-            self.checker.record_executor(compute_claim_key(request, completion), self.node);
-        }
         if let (Some(charges), Ok(completion)) = (&self.charges, &result) {
             let key = compute_claim_key(request, completion);
             // The formula of `docs/billing.md`, for a procedure that reports no bytes.

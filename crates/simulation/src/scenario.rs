@@ -15,10 +15,9 @@ use hashfold_model::TenantId;
 use hashfold_node::Node;
 use hashfold_transport::Tasks;
 use parking_lot::Mutex;
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 use std::time::Duration;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 pub const TENANTS: [TenantId; 3] = [TenantId(0), TenantId(1), TenantId(2)];
 const CLIENT_COUNT: usize = 3;
@@ -241,13 +240,6 @@ fn draw_load(
 
 /// Reports a second cluster, and tells the checker when the first one marks a node suspect.
 async fn monitor_nodes(cluster: Arc<Cluster>) {
-    /// Only an arbitration that has no verdict for this long may doubt a healthy node: an executor
-    /// of its own step, and only beside the corrupting node.
-    const MIN_UNDECIDED_TIME: Duration = Duration::from_secs(15);
-
-    let (mut opening_times, mut previous_executors) = (BTreeMap::new(), BTreeSet::new());
-    // The ordinal and the node of each doubt that such an arbitration explains.
-    let mut excused_doubts = BTreeSet::new();
     loop {
         let mut nodes = cluster.list_running_nodes();
         let shard_count = nodes.iter().map(|node| node.store().get_usage().shard_count).sum();
@@ -262,38 +254,13 @@ async fn monitor_nodes(cluster: Arc<Cluster>) {
             return cluster.checker.report_violation(Promise::Isolation, description);
         }
         let corrupting_node = cluster.settings.corruption.map(|(index, _)| index);
-        let mut overdue_executors = BTreeSet::new();
-        for node in &nodes {
-            for key in node.control().list_open_arbitrations() {
-                let opened_at = *opening_times.entry(key).or_insert_with(Instant::now);
-                let faults = node.control().subscribe_faults().borrow().clone();
-                let fault = faults.find(&key).filter(|_| opened_at.elapsed() >= MIN_UNDECIDED_TIME);
-                overdue_executors
-                    .extend(fault.iter().flat_map(|f| cluster.checker.list_executors(f)));
-            }
-        }
-        for node in &nodes {
-            let faults = node.control().subscribe_faults().borrow().clone();
-            let suspects = faults.suspects();
-            let has_corrupting_node = suspects.iter().any(|(n, _)| Some(*n) == corrupting_node);
-            let suspects = suspects.iter().zip(faults.iterate_proven_suspects()).enumerate();
-            let mut suspects = suspects.filter_map(|(ordinal, ((index, _), proven))| {
-                // The arbitration may have ended since the previous sample.
-                if has_corrupting_node
-                    && (overdue_executors.contains(index) || previous_executors.contains(index))
-                {
-                    excused_doubts.insert((ordinal, *index));
-                }
-                let is_excused = proven.is_none() && excused_doubts.contains(&(ordinal, *index));
-                (*index != hashfold_control::NO_NODE && !is_excused).then_some(*index)
-            });
-            if let Some(index) = suspects.find(|index| Some(*index) != corrupting_node) {
-                let description = format!("node {index} is suspect, but corrupts nothing");
-                return cluster.checker.report_violation(Promise::Doubt, description);
-            }
-        }
-        if !nodes.is_empty() {
-            previous_executors = overdue_executors;
+        let list_suspects =
+            |node: &Node| node.control().subscribe_faults().borrow().suspects().to_vec();
+        let suspects = nodes.iter().flat_map(list_suspects);
+        let mut suspects = suspects.filter(|(index, _)| *index != hashfold_control::NO_NODE);
+        if let Some((index, _)) = suspects.find(|(index, _)| Some(*index) != corrupting_node) {
+            let description = format!("node {index} is suspect, but corrupts nothing");
+            return cluster.checker.report_violation(Promise::Doubt, description);
         }
         let knows_suspect = |node: &Node| {
             let faults = node.control().subscribe_faults().borrow().clone();

@@ -10,8 +10,7 @@ pub use answers::{Query, QueryKind, ReturnedResult};
 
 use crate::scenario::TENANTS;
 use crate::workload::{Workload, list_outputs};
-use hashfold_control::Fault;
-use hashfold_model::{Graph, Handle, Hash, JobId, Map, NodeIndex, Set, StepIndex, TenantId};
+use hashfold_model::{Graph, Handle, Hash, JobId, Map, Set, StepIndex, TenantId};
 use hashfold_node::JobOptions;
 use hashfold_oracle::{BillingOracle, RequestId, RetentionOracle};
 use parking_lot::Mutex;
@@ -91,8 +90,6 @@ struct History {
     reported_faults: Map<Hash, u64>,
     /// When a lookup first reported each fault.
     looked_up_faults: Map<Hash, u64>,
-    /// The nodes whose engine has executed each resolved key, or made the tail call with that key.
-    executors: Map<Hash, Set<NodeIndex>>,
     /// The resolved keys of the executions that produced `corrupt_outputs`.
     corrupt_keys: Set<Hash>,
     corrupt_outputs: Set<Hash>,
@@ -184,20 +181,6 @@ impl Checker {
     /// Ignores a job that no client submitted, such as the one that an evaluation starts.
     pub fn update_job(&self, job: JobId, update: impl FnOnce(&mut Job)) {
         self.0.lock().jobs.get_mut(&job).map(update);
-    }
-
-    pub fn record_executor(&self, key: Hash, node: NodeIndex) {
-        self.0.lock().executors.entry(key).or_default().insert(node);
-    }
-
-    /// The nodes that have executed the faulted step. Only the evidence names those of a selection.
-    pub fn list_executors(&self, fault: &Fault) -> Vec<NodeIndex> {
-        let history = self.0.lock();
-        let step = history.steps.get(&fault.key).map(|(workload, step)| workload.get_step(*step));
-        let charged_keys = step.into_iter().flat_map(|step| &step.charges).map(|charge| charge.key);
-        let executors =
-            charged_keys.chain([fault.key]).filter_map(|key| history.executors.get(&key));
-        executors.flatten().copied().chain(fault.evidence.iter().map(|known| known.node)).collect()
     }
 
     pub fn record_corruption(&self, key: Hash, output: Hash) {
