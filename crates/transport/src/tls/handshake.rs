@@ -19,8 +19,9 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-/// Raise it when the framing or the encoding of any `Rpc` changes.
-pub const PROTOCOL_VERSION: u8 = 8;
+/// Raise it when the framing or the encoding of any `Rpc` changes after a release.
+/// `tests/protocol_schema.rs` checks the encodings.
+pub const PROTOCOL_VERSION: u8 = 9;
 const MAGIC: &[u8; 8] = b"hashfold";
 const LANES: [Lane; 3] = [Lane::Urgent, Lane::Small, Lane::Bulk];
 const TLS_BUFFER_BYTES: usize = 256 << 10;
