@@ -1,8 +1,9 @@
 //! Cluster status, tenants and tokens.
 
 use crate::api::{
-    ClusterStatus, ErrorCode, Quotas, StopVerdict, StoragePolicyRecord, TenantRecord, TenantUsage,
-    TokenRecord, TokenRequest, UsagePeriod, compute_members_digest,
+    ClusterStatus, DivergenceAcknowledgement, DivergenceStatus, ErrorCode, Quotas, StopVerdict,
+    StoragePolicyRecord, TenantRecord, TenantUsage, TokenRecord, TokenRequest, UsagePeriod,
+    compute_members_digest,
 };
 use crate::connection::Request;
 use crate::{Client, ClientError, Result};
@@ -73,6 +74,16 @@ impl Client {
                 result => return result,
             }
         }
+    }
+
+    pub async fn get_divergence(&self) -> Result<DivergenceStatus> {
+        self.get_json("/v1/cluster/divergence").await
+    }
+
+    pub async fn acknowledge_divergence(&self, body: DivergenceAcknowledgement) -> Result<()> {
+        let body = serde_json::to_vec(&body).expect("it has no map").into();
+        let request = Request::new_json(Method::POST, "/v1/cluster/acknowledge-divergence");
+        self.connection.call(&Request { body, ..request }, &[], |_| Ok(())).await
     }
 
     pub async fn get_storage_policy(&self) -> Result<StoragePolicyRecord> {

@@ -240,6 +240,12 @@ pub enum Command {
         nonce: u32,
     },
     SetKeySummary(TenantId, crate::KeySummary),
+    /// A node proposes this for itself, before it serves again.
+    ReportDivergence(crate::DivergenceReport),
+    /// Rejected unless the log has `report_count` reports.
+    AcknowledgeDivergence {
+        report_count: u64,
+    },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

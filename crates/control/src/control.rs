@@ -97,6 +97,7 @@ impl Control {
             wakeup,
             detector,
             options.image_source.is_some(),
+            log_file.divergence_report.clone(),
         ));
 
         let (sender, inputs) = mpsc::channel(INPUT_QUEUE_LENGTH);
@@ -117,6 +118,7 @@ impl Control {
         tasks.spawn(control.clone().maintain_descriptor(options.descriptor.clone()));
         tasks.spawn(control.clone().report_unavailability());
         tasks.spawn(control.clone().log_restart());
+        tasks.spawn(control.clone().log_divergence_reports());
         tasks.spawn(control.clone().measure_local_space(measured_disk));
         let supervisor = Supervisor { shared, options, log_file, joiner, inputs };
         let span = tracing::info_span!("control", node = local_index);

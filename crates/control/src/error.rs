@@ -80,6 +80,8 @@ pub enum Rejection {
     StaleRef,
     #[error("the tenant's shares changed concurrently")]
     StaleShares,
+    #[error("a further node has returned with lost log entries; list the uploads again")]
+    StaleDivergence,
     #[error("the tenant has reached the limit of {limit} {items}")]
     LimitReached { limit: usize, items: &'static str },
     #[error("the members changed, or a removal ended, since the outputs were written")]

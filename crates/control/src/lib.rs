@@ -64,6 +64,7 @@ pub use state::retention::{
     CLOCK_STEP_MS, Protection, RetentionCommand, TenantRetention, TreeRoot,
 };
 pub use state::{ConfirmedRepair, HolderDisk, LossRegistry, LossRegistryUpdate};
+pub use state::{Divergence, DivergenceReport};
 pub use state::{DrainState, EpochToken, HistoryPoint, MembershipCommand};
 pub use state::{Faults, InvalidationVersion, NO_NODE, ReviewCommand};
 pub use state::{KeySummary, SummarySource};

@@ -7,7 +7,7 @@ use crate::ControlOptions;
 use crate::applier::clear_table;
 use crate::backup::import_table;
 use crate::consensus::{Consensus, ConsensusOptions, LogWrite, SavedState, Termination};
-use crate::divergence::report_lost_entries;
+use crate::divergence::{create_divergence_report, report_lost_entries};
 use crate::driver::{Driver, Input};
 use crate::entry::Applicant;
 use crate::join::{Joiner, Origin};
@@ -162,11 +162,19 @@ impl Supervisor {
         self.join_without_log(random.random(), true, random).await
     }
 
-    async fn replace_stale_disk(&self, random: &mut Xoshiro256PlusPlus) -> Option<SavedState> {
+    /// The disk keeps its objects, which may stem from lost entries of `stale_state` too.
+    async fn replace_stale_disk(
+        &self,
+        stale_state: &State,
+        random: &mut Xoshiro256PlusPlus,
+    ) -> Option<SavedState> {
         self.set_lifecycle(Lifecycle::Stale);
         self.shared.transport.retire_disk();
         let applicant = self.create_applicant(random.random());
         let admission = self.joiner.join_cluster(&applicant, Origin::Stale, random).await?;
+        if admission.1.contradicts(stale_state.get_history_point()) {
+            create_divergence_report(&self.shared, stale_state, &admission.1, random.random());
+        }
         self.discard_table().await;
         Some(self.save_admission(admission, true).await)
     }
@@ -249,6 +257,7 @@ impl Supervisor {
         driver.finish_work().await;
         let Driver { disk, mut consensus, .. } = driver;
         report_lost_entries(&consensus, &checkpoint);
+        create_divergence_report(&self.shared, consensus.get_state(), &checkpoint, random.random());
         let (index, incarnation) = disk;
         if checkpoint.membership.members.get(&index).is_none_or(|m| m.incarnation != incarnation) {
             return self.replace_damaged_log(random).await;
@@ -300,7 +309,7 @@ impl Supervisor {
                 }
                 Termination::StaleDisk => {
                     driver.finish_work().await;
-                    return self.replace_stale_disk(random).await;
+                    return self.replace_stale_disk(driver.consensus.get_state(), random).await;
                 }
                 Termination::Diverged { leader } => {
                     let state = driver.consensus.get_state();

@@ -7,12 +7,12 @@ use crate::consensus::{Location, LogUpdate, LogWrite, SavedState};
 use crate::entry::{Payload, flatten_command};
 use crate::migrations::{StateContainer, decode_any_version};
 use crate::restore::RestoreMark;
-use crate::state::State;
+use crate::state::{DivergenceReport, State};
 use crate::{Command, ControlError};
 use bytes::Bytes;
 use hashfold_model::{DiskId, NodeIndex, wire};
 use hashfold_store::{Disk, Log};
-use hashfold_transport::Tasks;
+use hashfold_transport::{Tasks, watch};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::sync::Arc;
 use std::time::Duration;
@@ -37,6 +37,8 @@ enum LogRecord<S = State> {
     RestoreMark(RestoreMark),
     /// Belongs to the mark that follows it.
     RecordCounts(Vec<u8>),
+    /// From format 7, the node's last report follows each checkpoint.
+    DivergenceReport(DivergenceReport),
 }
 
 pub enum LogContents {
@@ -54,6 +56,9 @@ pub struct LogFile {
     log: Log,
     /// The last update at the opening was from a release that saved every restart of a peer.
     pub has_peer_restarts: bool,
+    /// Saved atomically with the checkpoint that replaces a diverged log, since nothing else shows
+    /// the divergence afterwards. The committed entries may have it already.
+    pub divergence_report: watch::Sender<Option<DivergenceReport>>,
 }
 
 fn encode_record(record: &LogRecord) -> Bytes {
@@ -71,6 +76,7 @@ impl StateContainer for LogRecord {
             LogRecord::Location(location) => Self::Location(location),
             LogRecord::RestoreMark(mark) => Self::RestoreMark(mark),
             LogRecord::RecordCounts(counts) => Self::RecordCounts(counts),
+            LogRecord::DivergenceReport(report) => Self::DivergenceReport(report),
         })
     }
 }
@@ -124,6 +130,7 @@ impl LogFile {
         let mut contents = LogContents::Empty(None);
         let (mut index, mut location, mut mark) = (None, None, None);
         let (mut record_counts, mut has_peer_restarts) = (None, true);
+        let divergence_report = watch::Sender::new(None);
         for bytes in &recovery.records {
             let record = decode_any_version::<LogRecord>(bytes)
                 .map_err(|error| ControlError::Storage(format!("{LOG_NAME}: {error}")))?;
@@ -142,6 +149,9 @@ impl LogFile {
                     mark = Some(RestoreMark { record_counts: record_counts.take(), ..latest })
                 }
                 (LogRecord::RecordCounts(counts), _) => record_counts = Some(counts),
+                (LogRecord::DivergenceReport(report), _) => {
+                    _ = divergence_report.send_replace(Some(report))
+                }
                 (LogRecord::Update(update), LogContents::Intact(saved)) => {
                     saved.updates.push(update)
                 }
@@ -163,7 +173,7 @@ impl LogFile {
             }
             contents => contents,
         };
-        Ok((Self { log, has_peer_restarts }, index, contents))
+        Ok((Self { log, has_peer_restarts, divergence_report }, index, contents))
     }
 
     /// Also syncs the header, so that damage to the mark cannot pass for a torn write.
@@ -209,7 +219,8 @@ impl LogFile {
     }
 
     async fn replace_records(&self, records: &[LogRecord]) {
-        let records: Vec<Bytes> = records.iter().map(encode_record).collect();
+        let report = self.divergence_report.borrow().map(LogRecord::DivergenceReport);
+        let records: Vec<Bytes> = records.iter().chain(&report).map(encode_record).collect();
         retry_write(|| self.log.rewrite(records.clone())).await;
     }
 }

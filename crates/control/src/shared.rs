@@ -4,7 +4,7 @@ use crate::backup::{BackupState, CaptureSlot};
 use crate::consensus::BarrierProgress;
 use crate::lifecycle::Lifecycle;
 use crate::log_space::LogSpace;
-use crate::state::{Faults, State};
+use crate::state::{DivergenceReport, Faults, State};
 use crate::suspension::SuspendDetector;
 use crate::table::LocalTable;
 use crate::{Stamp, Token};
@@ -71,6 +71,8 @@ pub struct Shared {
     /// Tells the driver of a new ticket or a damaged table.
     pub wakeup: Arc<Notify>,
     pub lifecycle: Mutex<Lifecycle>,
+    /// This node's last report. It does not serve while `state` lacks it.
+    pub divergence_report: watch::Sender<Option<DivergenceReport>>,
     /// Set once a committed entry cannot be decoded. No later one is applied.
     pub decoding_error: tokio::sync::SetOnce<crate::ControlError>,
 }
@@ -83,6 +85,7 @@ impl Shared {
         wakeup: Arc<Notify>,
         suspend_detector: SuspendDetector,
         awaits_restore: bool,
+        divergence_report: watch::Sender<Option<DivergenceReport>>,
     ) -> Self {
         Self {
             transport,
@@ -108,6 +111,7 @@ impl Shared {
             majority_space: Mutex::default(),
             wakeup,
             lifecycle: Mutex::default(),
+            divergence_report,
             decoding_error: Default::default(),
         }
     }
@@ -140,8 +144,13 @@ impl Shared {
         !self.awaits_restore && self.backup.borrow().is_restoring()
     }
 
+    pub fn find_unlogged_report(&self) -> Option<DivergenceReport> {
+        let report = *self.divergence_report.borrow();
+        report.filter(|report| !self.state.borrow().divergence.contains_report(report))
+    }
+
     pub fn publish_lease(&self, lease: LeaseStatus) {
-        if self.is_restore_unexpected() {
+        if self.is_restore_unexpected() || self.find_unlogged_report().is_some() {
             return;
         }
         if self.is_lease_valid(&lease) && !self.has_view() {

@@ -19,6 +19,7 @@ pub fn list_counters(report: &HealthReport) -> BTreeMap<String, u64> {
         ("unrepaired_disk_count", Some(report.unrepaired_disk_count)),
         ("unreachable_segment_count", Some(report.unreachable_segment_count)),
         ("lost_segment_count", Some(report.lost_segment_count)),
+        ("open_divergence_count", Some(report.has_open_divergence.into())),
         ("free_bytes", report.free_bytes),
     ];
     let known = further_counters.into_iter().filter_map(|(name, n)| Some((name.into(), n?)));

@@ -217,6 +217,11 @@ fn register_storage_metrics(registry: &mut Registry, node: &Node) {
                 "Ring segments that lost all holders",
                 report.lost_segment_count,
             ),
+            (
+                "cluster_open_divergences",
+                "1 until the operator acknowledges lost log entries",
+                report.has_open_divergence.into(),
+            ),
         ],
     );
     register_counters(

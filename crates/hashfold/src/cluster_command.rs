@@ -2,6 +2,7 @@
 
 mod bucket_restore;
 mod credentials;
+mod divergence;
 mod launch;
 mod process;
 mod removal;
@@ -57,6 +58,14 @@ pub enum ClusterCommand {
     },
     /// Accept that the data of the lost ring segments is gone, and give up leaving nodes that are down
     AcknowledgeLoss,
+    /// List the uploads that are disputed because the control log has lost entries
+    Divergence,
+    /// Decide the disputed uploads, and let the nodes collect removed objects again
+    AcknowledgeDivergence {
+        /// Which requests prevail
+        #[arg(long, ignore_case = true, default_value = "uploads")]
+        keep: divergence::ResolutionName,
+    },
     /// Show or change which blobs are stored as stripes instead of replicas
     StoragePolicy(storage_policy::PolicyArguments),
     /// Stop a local cluster's nodes, and keep their data
@@ -104,6 +113,10 @@ pub fn run_cluster_command(global: &GlobalOptions, command: ClusterCommand) -> R
         ClusterCommand::AcknowledgeLoss => {
             runtime.block_on(async { anyhow::Ok(connect(global)?.acknowledge_loss().await?) })?;
             eprintln!("The loss is acknowledged.");
+        }
+        ClusterCommand::Divergence => runtime.block_on(divergence::print_divergence(global))?,
+        ClusterCommand::AcknowledgeDivergence { keep } => {
+            runtime.block_on(divergence::acknowledge_divergence(global, keep))?;
         }
         ClusterCommand::StoragePolicy(arguments) => {
             runtime.block_on(storage_policy::update_storage_policy(global, arguments))?;

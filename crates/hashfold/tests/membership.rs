@@ -3,6 +3,8 @@
 #[path = "membership/backups.rs"]
 mod backups;
 mod common;
+#[path = "membership/divergence.rs"]
+mod divergence;
 #[path = "membership/restores.rs"]
 mod restores;
 #[path = "membership/stripes.rs"]

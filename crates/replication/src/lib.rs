@@ -23,6 +23,7 @@ mod types;
 mod write_gate;
 
 pub use export::{ExportCursor, ExportPage, ExportedObject, ExportedRecord};
+pub use objects::RevokedUpload;
 pub use objects::{FencingToken, Grant, GrantState, UNKNOWN_PIN};
 pub use placement::{PREVIOUS_VIEW_RETENTION, is_development_cluster};
 pub use quorum::split_by_size;

@@ -96,6 +96,11 @@ pub trait Tombstones: fmt::Debug + Send + Sync {
 
     /// The epoch in which `tenant` last removed the object, or 0.
     fn read_tombstone(&self, tenant: TenantId, hash: Hash) -> Result<u64, Unavailable>;
+
+    /// Whether a revoked grant may be newer than its tombstone, so that every copy must stay.
+    fn is_collection_paused(&self) -> bool {
+        false
+    }
 }
 
 /// The policy in the node's copy of the control log.

@@ -8,6 +8,7 @@
 mod admission;
 mod bypassed_holders;
 mod capacities;
+mod divergence;
 mod drains;
 mod earlier_stability;
 mod generations;
@@ -37,6 +38,7 @@ mod tenants;
 mod weights;
 
 pub use admission::SpecOptions;
+pub use divergence::{Divergence, DivergenceReport};
 pub use drains::{DrainState, MembershipCommand};
 pub use earlier_stability::EarlierStability;
 pub use generations::{EpochToken, Generations};
@@ -126,6 +128,7 @@ pub struct State {
     /// The bypassed holders that are about to leave that set, each with the entry that began this.
     pub recovering_holders: Arc<BTreeMap<NodeIndex, u64>>,
     pub generations: Arc<generations::Generations>,
+    pub divergence: Arc<Divergence>,
 }
 
 /// The entry could not be applied on this node. Applying it again to the earlier state is safe.
@@ -331,6 +334,12 @@ impl<'a, R: Records> Transaction<'a, R> {
             Command::RecordRestart { disk, stamp } => self.state.record_restart(disk, stamp),
             Command::BeginGeneration { nonce } => {
                 Arc::make_mut(&mut self.state.generations).begin_generation(nonce)
+            }
+            Command::ReportDivergence(report) => {
+                Arc::make_mut(&mut self.state.divergence).add_report(report, self.log_index)
+            }
+            Command::AcknowledgeDivergence { report_count } => {
+                Arc::make_mut(&mut self.state.divergence).acknowledge_reports(report_count)?
             }
             Command::ReplaceQuotaVersion { tenant, version } => {
                 self.state.replace_quota_version(tenant, version)?

@@ -54,6 +54,7 @@ impl State {
             bypassed_holders: Arc::default(),
             recovering_holders: Arc::default(),
             restart_stamps: Arc::default(),
+            divergence: Arc::default(),
             ..self
         };
         wire::encode_versioned(FORMAT_VERSION, &state).into()

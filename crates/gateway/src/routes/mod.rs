@@ -7,6 +7,7 @@ mod buckets;
 mod cluster;
 mod comparison;
 mod computations;
+mod divergence;
 mod downloads;
 mod faults;
 mod job_list;
@@ -64,6 +65,7 @@ fn create_storage_and_operator_routes() -> OpenApiRouter<Gateway> {
         .merge(monitoring::create_routes())
         .merge(administration::create_routes())
         .merge(cluster::create_routes())
+        .merge(divergence::create_routes())
         .merge(storage_policy::create_routes())
         .merge(backups::create_routes())
 }

@@ -26,6 +26,7 @@ impl Node {
             lost_segment_count: losses.map_or(0, |losses| losses.count_unacknowledged_segments()),
             missing_hashes: missing_objects.into_iter().map(|(hash, _)| hash).collect(),
             has_unacknowledged_objects: self.replication.has_unacknowledged_objects(),
+            has_open_divergence: self.control.has_open_divergence(),
             free_bytes: self.disk.get_free_bytes(),
             busy_slot_count: load.busy_slot_count,
             runnable_step_count: load.runnable_step_count,

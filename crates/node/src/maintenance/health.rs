@@ -32,6 +32,8 @@ pub struct HealthReport {
     pub missing_hashes: Vec<Hash>,
     /// The operator has not acknowledged the loss of all of those objects.
     pub has_unacknowledged_objects: bool,
+    /// The control log has lost entries, and no copy is collected until the operator acknowledges that.
+    pub has_open_divergence: bool,
     pub free_bytes: Option<u64>,
     pub busy_slot_count: u32,
     pub runnable_step_count: u64,
@@ -84,6 +86,7 @@ impl HealthReport {
         self.list_repair_counters().iter().all(|(_, count)| *count == 0)
             && self.lost_segment_count + self.unreachable_segment_count == 0
             && self.replication.missing_object_count == 0
+            && !self.has_open_divergence
     }
 }
 

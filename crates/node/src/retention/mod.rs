@@ -10,6 +10,7 @@ mod bases;
 mod borrowing;
 mod classification;
 mod decision;
+mod divergence;
 mod earlier_regrants;
 mod evaluations;
 mod generations;

@@ -64,6 +64,10 @@ impl Tombstones for LoggedTombstones {
     fn read_tombstone(&self, tenant: TenantId, hash: Hash) -> Result<u64, Unavailable> {
         self.0.read_tombstone(tenant, hash).map_err(|_| Unavailable)
     }
+
+    fn is_collection_paused(&self) -> bool {
+        self.0.has_open_divergence()
+    }
 }
 
 pub(crate) struct LoggedDamage {

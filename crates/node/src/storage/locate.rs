@@ -9,7 +9,7 @@ use hashfold_replication::{GrantedObject, LocateError};
 pub enum ObjectStatus<T = Location> {
     /// A record grants it. Only a read shows whether a holder still has the bytes.
     Readable(T),
-    /// A node that has not answered may have a record that grants it.
+    /// A node that has not answered may have a record that grants it, or its upload is disputed.
     Unreachable,
     /// No record grants it, but a lost one may have. A pack may still have the object.
     Lost,
@@ -79,10 +79,13 @@ impl Storage {
             (_, Err(_)) => return vec![ObjectStatus::Unreachable; hashes.len()],
         };
         let misses = hashes.iter().zip(&results).filter(|(_, r)| **r == Err(LocateError::NotFound));
-        let lost_hashes =
-            self.find_lost_grants(tenant, misses.map(|(hash, _)| *hash).collect()).await;
-        let create_status =
-            |(hash, result)| ObjectStatus::from_result(result, || lost_hashes.contains(hash));
+        let missed_hashes = Vec::from_iter(misses.map(|(hash, _)| *hash));
+        let disputed_hashes = self.find_disputed_hashes(tenant, &missed_hashes).await;
+        let lost_hashes = self.find_lost_grants(tenant, missed_hashes).await;
+        let create_status = |(hash, result)| match disputed_hashes.contains(hash) {
+            true => ObjectStatus::Unreachable,
+            false => ObjectStatus::from_result(result, || lost_hashes.contains(hash)),
+        };
         hashes.iter().zip(results).map(create_status).collect()
     }
 

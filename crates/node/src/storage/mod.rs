@@ -2,6 +2,7 @@
 
 mod attachments;
 mod awaited_steps;
+mod disputed_uploads;
 mod downloads;
 mod graph_limits;
 mod input_restoration;

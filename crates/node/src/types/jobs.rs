@@ -81,6 +81,9 @@ impl From<ControlError> for JobError {
             ControlError::Rejected(rejection @ Rejection::LimitReached { .. }) => {
                 Self::TooLarge(rejection.to_string())
             }
+            ControlError::Rejected(rejection @ Rejection::StaleDivergence) => {
+                Self::Refused(rejection.to_string())
+            }
             ControlError::Rejected(Rejection::TooManyJobs) => {
                 Self::Overloaded { retry_after: RETRY_AFTER }
             }

@@ -4,7 +4,7 @@ use crate::deletion::{create_directory, delete_object, is_readable, put_objects}
 use crate::harness::{Cluster, TENANT, create_step};
 use hashfold_control::{Command, DirectoryCopy, EpochToken};
 use hashfold_model::{Hash, Object};
-use hashfold_node::{DeletionStatus, JobError, Node, Uploader};
+use hashfold_node::{DeletionStatus, JobError, Node, ObjectStatus, Uploader};
 use hashfold_replication::StoreError;
 use hashfold_transport::Tasks;
 use std::ops::Range;
@@ -312,4 +312,184 @@ async fn a_delayed_deletion_spares_a_later_upload_if_a_paused_leader_resumes_bes
     assert!(!node.control().get_retention_status(TENANT).has_removals, "no entry is lost");
     put_objects(node, &objects).await;
     assert_eq!(delete_with_token(node, hash, token).await.unwrap(), DeletionStatus::UploadedLater);
+}
+
+/// Nodes 2 to 4 delete `deleted`. Nodes 0 to 2 then upload `uploaded`, with an earlier copy of disk 2.
+/// Nodes 3 and 4 are left running, with the log that prevails.
+async fn upload_after_hidden_deletion(
+    cluster: &mut Cluster,
+    deleted: &[Hash],
+    uploaded: &[Vec<Object>],
+) {
+    sleep(Duration::from_secs(10)).await;
+    restart_nodes(cluster, 0..0).await;
+    let snapshot = cluster.get_disk(2).take_snapshot();
+    // Each restart raises the term and the epoch.
+    for index in 0..5 {
+        restart_nodes(cluster, 2..5).await;
+        cluster.wait_until_ready().await;
+        put_objects(cluster.get_gateway(), &[Object::from_blob(format!("filler-{index}"))]).await;
+    }
+    let deletion =
+        cluster.get_gateway().retention.delete_uploads(TENANT, deleted.to_vec(), true, None);
+    assert!(deletion.await.unwrap().iter().all(|(_, status)| *status == DeletionStatus::Deleted));
+    sleep(Duration::from_secs(60)).await;
+    restart_nodes(cluster, 0..0).await;
+    cluster.get_disk(2).roll_back(&snapshot);
+    restart_nodes(cluster, 0..3).await;
+    sleep(Duration::from_secs(100)).await;
+    for objects in uploaded {
+        put_objects(cluster.get_gateway(), objects).await;
+    }
+    sleep(Duration::from_secs(10)).await;
+    restart_nodes(cluster, 3..5).await;
+}
+
+/// Blobs and a nested directory, and a blob from an earlier epoch that no client uploads again.
+struct DisputeCase {
+    cluster: Cluster,
+    uploads: Vec<Vec<Object>>,
+    deleted_hash: Hash,
+}
+
+impl DisputeCase {
+    async fn create() -> Self {
+        let create_blob = |index: usize| Object::from_blob(vec![index as u8; 10_000]);
+        let inner = create_directory(&[create_blob(100), create_blob(101)]);
+        let outer = create_directory(&[inner[2].clone(), create_blob(102)]);
+        let mut uploads = Vec::from_iter((0..10).map(|index| vec![create_blob(index)]));
+        uploads.push([&inner[..], &outer[1..]].concat());
+        let mut cluster = Cluster::start(5).await;
+        let node = cluster.get_gateway();
+        let deleted_hash = put_objects(node, &[create_blob(200)]).await;
+        let mut hashes = vec![deleted_hash];
+        for objects in &uploads {
+            hashes.push(put_objects(node, objects).await);
+        }
+        for index in 0..2 {
+            delete_object(node, put_objects(node, &[create_blob(201 + index)]).await).await;
+        }
+        // A client that finds the outer tree stored sends nothing else.
+        let repeated =
+            Vec::from_iter(uploads.iter().map(|objects| objects[objects.len() - 1..].to_vec()));
+        upload_after_hidden_deletion(&mut cluster, &hashes, &repeated).await;
+        Self { cluster, uploads, deleted_hash }
+    }
+
+    async fn start_nodes(&mut self, nodes: &[u32]) {
+        for node in nodes {
+            self.cluster.start_node(*node).await;
+        }
+        self.cluster.wait_until_ready().await;
+    }
+
+    fn list_root_hashes(&self) -> Vec<Hash> {
+        self.uploads.iter().map(|objects| objects.last().unwrap().handle().hash).collect()
+    }
+
+    async fn assert_disputed(&self) {
+        let mut hashes = self.list_root_hashes();
+        for node in self.cluster.nodes.values() {
+            let statuses = node.storage.locate_current_objects(TENANT, &hashes).await;
+            assert!(
+                statuses.iter().all(|status| *status == ObjectStatus::Unreachable),
+                "{statuses:?}"
+            );
+            let statuses = node.storage.locate_current_objects(TENANT, &[self.deleted_hash]).await;
+            assert!(matches!(statuses[0], ObjectStatus::Absent(_)), "{statuses:?}");
+            assert!(node.get_health_report().has_open_divergence);
+        }
+        let (_, uploads) =
+            self.cluster.get_gateway().retention.list_disputed_uploads().await.unwrap();
+        hashes.sort();
+        assert_eq!(Vec::from_iter(uploads.iter().map(|(_, handle)| handle.hash)), hashes);
+    }
+
+    async fn acknowledge_divergence(&self, keeps_uploads: bool) {
+        let node = self.cluster.get_gateway();
+        let report_count = node.control().get_divergence().count_reports();
+        node.retention.acknowledge_divergence(report_count, keeps_uploads).await.unwrap();
+        // The sweep collects what the removals could not.
+        sleep(Duration::from_secs(3 * 3600)).await;
+        assert!(self.cluster.nodes.values().all(|node| node.get_health_report().is_healthy()));
+        assert_eq!(self.count_copies(self.deleted_hash), 0);
+    }
+
+    fn count_copies(&self, hash: Hash) -> usize {
+        self.cluster.nodes.values().filter(|node| node.store().has_durable_data(&hash)).count()
+    }
+
+    async fn assert_restored(&self, uploads: &[Vec<Object>]) {
+        for hash in uploads.iter().flatten().map(|object| object.handle().hash) {
+            assert!(is_readable(self.cluster.get_gateway(), hash).await);
+            assert!(self.count_copies(hash) >= 3);
+        }
+        assert!(!is_readable(self.cluster.get_gateway(), self.deleted_hash).await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn uploads_that_returning_nodes_revoke_keep_their_bytes_until_the_operator_restores_them() {
+    let mut case = DisputeCase::create().await;
+    case.start_nodes(&[0, 1]).await;
+    case.assert_disputed().await;
+    let stale_count = case.cluster.get_gateway().control().get_divergence().count_reports();
+    case.start_nodes(&[2]).await;
+    sleep(Duration::from_secs(3 * 3600)).await;
+    restart_nodes(&mut case.cluster, 0..5).await;
+    case.cluster.wait_until_ready().await;
+    case.assert_disputed().await;
+
+    let retention = &case.cluster.get_gateway().retention;
+    let result = retention.acknowledge_divergence(stale_count, false).await;
+    assert!(matches!(result, Err(JobError::Refused(_))), "{result:?}");
+    case.acknowledge_divergence(true).await;
+    case.assert_restored(&case.uploads).await;
+    // No node repeats its report, and the restored tree is a root.
+    restart_nodes(&mut case.cluster, 0..5).await;
+    case.cluster.wait_until_ready().await;
+    let node = case.cluster.get_gateway();
+    assert!(!node.control().has_open_divergence());
+    let status = delete_object(node, case.uploads[10][0].handle().hash).await;
+    assert!(matches!(status, DeletionStatus::EntryOf(_)), "{status:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_tenant_decides_a_disputed_upload_by_repeating_its_request() {
+    for keeps_uploads in [true, false] {
+        let mut case = DisputeCase::create().await;
+        case.start_nodes(&[0, 1]).await;
+        case.start_nodes(&[2]).await;
+        let (node, hashes) = (case.cluster.get_gateway(), case.list_root_hashes());
+        put_objects(node, &case.uploads[0]).await;
+        delete_object(node, hashes[1]).await;
+        case.acknowledge_divergence(keeps_uploads).await;
+        case.assert_restored(&case.uploads[..1]).await;
+        assert_eq!(case.count_copies(hashes[1]), 0);
+        for hash in &hashes[2..] {
+            assert_eq!(is_readable(node, *hash).await, keeps_uploads);
+            assert_eq!(case.count_copies(*hash) > 0, keeps_uploads);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_divergence_is_reported_although_its_nodes_crash_after_replacing_their_logs() {
+    let mut case = DisputeCase::create().await;
+    for node in [0, 1] {
+        case.cluster.start_node(node).await;
+        let control = case.cluster.nodes[&node].control().clone();
+        // It has published the other log's state, and that lacks its report.
+        let epoch = case.cluster.nodes[&3].control().get_retention_status(TENANT).epoch;
+        while !control.has_open_divergence() || control.get_retention_status(TENANT).epoch < epoch {
+            sleep(Duration::from_micros(20)).await;
+        }
+        case.cluster.crash_node(node);
+        assert_eq!(control.get_divergence().count_reports(), 0);
+        restart_nodes(&mut case.cluster, 3..5).await;
+        sleep(Duration::from_secs(1)).await;
+    }
+    case.start_nodes(&[0, 1]).await;
+    assert_eq!(case.cluster.nodes[&0].control().get_divergence().count_reports(), 2);
+    case.assert_disputed().await;
 }

@@ -70,6 +70,10 @@ impl State {
                 None => {}
             }
         }
+        // After the tombstones were read, since a pause begins before another log's are visible.
+        if self.options.tombstones.as_ref().is_some_and(|log| log.is_collection_paused()) {
+            return is_complete && revoked_hashes.is_empty();
+        }
         let removed =
             self.run_blocking(move |state| state.store.remove_objects(&revoked_hashes)).await;
         log_storage_error(removed).is_some() && is_complete

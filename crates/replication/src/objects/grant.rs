@@ -163,7 +163,7 @@ impl Grant {
         self.get_sending_epoch().max(self.root_epoch).max(self.restoration_epoch)
     }
 
-    fn get_upload_epoch(&self) -> Option<u64> {
+    pub(super) fn get_upload_epoch(&self) -> Option<u64> {
         self.upload_epoch.or(self.version_1_counter.filter(|counter| counter % 2 == 0).map(|_| 0))
     }
 

@@ -16,6 +16,7 @@ mod quota;
 mod record;
 mod replicas;
 mod restore;
+mod revoked;
 mod stream;
 mod sweep;
 mod tombstones;
@@ -31,6 +32,7 @@ pub use phases::UploadPhases;
 pub use quota::Accounts;
 pub use record::{ObjectRecord, Placement};
 pub use replicas::Offer;
+pub use revoked::RevokedUpload;
 pub use stream::check_hash;
 pub use upload::group_by_height;
 

@@ -77,7 +77,10 @@ fn list_candidates(view: &ClusterView, record: &ObjectRecord) -> (NodeList, bool
 }
 
 impl State {
-    async fn probe_copies(self: &Arc<Self>, records: &[(Hash, ObjectRecord)]) -> Vec<Availability> {
+    pub async fn probe_copies(
+        self: &Arc<Self>,
+        records: &[(Hash, ObjectRecord)],
+    ) -> Vec<Availability> {
         let mut results = self.probe_layouts(records).await;
         // A conversion may have overtaken the record or the probe.
         let doubtful = records.iter().zip(&mut results).filter(|((hash, record), result)| {
