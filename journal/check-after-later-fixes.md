@@ -5,7 +5,7 @@ No check found lost data, a second result or an overcharge that [the known issue
 
 | check | result |
 | --- | --- |
-| An independent record of 243,579 requests and 7,450 jobs on 5 to 17 nodes, with 125 faults and 38 rounds with a corrupting node | Three bugs, which `84dff27` has too: [unpaid outputs](open-bugs/restarted-budget-job-serves-unpaid-outputs.md), [a leader's links](open-bugs/leader-links-waive-executions.md) and [equal uploads](open-bugs/uploads-of-equal-blobs-block-ok-to-stop.md). Five waivers followed three recent failures. |
+| An independent record of 243,579 requests and 7,450 jobs on 5 to 17 nodes, with 125 faults and 38 rounds with a corrupting node | Three bugs, which `84dff27` has too: [unpaid outputs](bugs/output-beyond-budget-is-readable.md#after-a-coordinators-crash), [a leader's links](open-bugs/leader-links-waive-executions.md) and [equal uploads](open-bugs/uploads-of-equal-blobs-block-ok-to-stop.md). Five waivers followed three recent failures. |
 | The 117 scripts that were written against `84dff27` | 115 pass. `killed-deferred-write-leaves-template` and `release-keeps-inputs-packed-during-outage` are open. `handovers-load-the-busy-home` passed twice, but has failed before and stays listed. |
 | 10,000 seeds from 76,000,000, and 10,000 with stripes from 76,100,000 | One [stalled upload](open-bugs/batch-upload-stalls-after-a-loss.md). |
 | Upgrades of real clusters that `e766293`, `437c4ec`, `a405c0b`, `c489607` and `84dff27` had filled | All 9,516 comparisons of uploads, results, bills and receipts match. |

@@ -27,3 +27,21 @@ in `crates/node/tests/cluster/prices.rs`.
 ## Cost
 
 A job with a budget ends one round of syncs later.
+
+## After a coordinator's crash
+
+The ledger is not durable. A coordinator granted the outputs that its ledger covered and crashed, and its successor spent the budget on other steps.
+In 3 of 12 rounds, 60 to 80 of 100 failed outputs were then readable by their hashes.
+
+| option | verdict |
+| --- | --- |
+| Let each worker remove what it has granted, as for a cancelled job | That list is in memory, and the crashed coordinator is a worker too. |
+| Commit a payment before each batch of grants | It puts log entries on the path of every job with a budget. |
+| Remove the outputs after the job's end | The report would precede the removal, and a further crash would lose it. |
+| Remove them before the job's end, in a run that is not the first | Chosen. The next run repeats it after a crash. |
+
+The removal finds the outputs by their records. Only the coordinator records a step with inputs under its computation hash, up to 500 ms after it has
+settled. So a job with a budget now grants an output only after that record is acknowledged, which can add one round of syncs to its end. If the records are
+unreachable, the job still ends, and the sweep removes the outputs.
+
+The test is `outputs_that_a_crashed_coordinator_granted_are_readable_only_if_the_job_returns_them`.

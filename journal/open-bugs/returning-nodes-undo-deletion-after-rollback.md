@@ -1,6 +1,7 @@
-# After an unnoticed rollback, returning nodes can undo a later deletion or upload
+# After an unnoticed rollback, returning nodes can undo a later deletion
 
-The independent test of the operator's tools found the first case. The attempt to fix it found the second.
+The independent test of the operator's tools found the first case. The attempt to fix it found the second, a lost upload, which the [operator's decision](../diverged-logs.md)
+has since replaced. The table predates that: in its first and third rows, a read is now `unavailable` until that decision. The second row is still open.
 
 Nodes 0 to 2 of five upload a stored blob again, and nodes 2 to 4 delete it. Between the two requests, node 2 gets an old copy of its disk.
 When all nodes meet, the deletion's log prevails. The grant then has an epoch of the lost entries, and is compared with a tombstone of the other log.
@@ -39,5 +40,4 @@ was not built: it needs a further message and a row for each deletion, and delet
 | Skip many epochs in each generation, as a restore does | The lost entries usually begin with a generation too, and would skip as many. |
 | Skip by the term or the time | The lost log may have the later term, and clocks may be set to any time. |
 
-Repeating the later request corrects either case. The expected failures are `returning-nodes-undo-deletion-after-rollback.py` and
-`returning-nodes-revoke-upload-after-rollback.py` in `tests/known_bugs/leads`.
+Repeating the deletion corrects it. The expected failure is `tests/known_bugs/leads/returning-nodes-undo-deletion-after-rollback.py`.
