@@ -96,3 +96,10 @@ weaker replacements above have their scripts' sizes again. All others were as st
 | Two tests of inlined kerchunk references | Inputs that opened correctly now expect a refusal. Each has a second file with the same references and other missing values, so that is justified. |
 | `cancelled_job_keeps_a_finished_selection` | It was weaker than its script, and gained the collection and the repetition afterwards. |
 | The scripts of a restore with a removed node, and of a conversion after a restart | Their scenarios now run only in Rust tests, the second on simulated nodes. |
+
+## Since `ca8a570d`
+
+| check | change |
+| --- | --- |
+| `monitor_nodes` in the simulation | It excused the doubt of a healthy executor after 15 s of an open arbitration. It allows none again, as at `84dff27`. |
+| `no-handover.patch` | It refused every request for steps. It drops only the advertisements again, as at `84dff27`, and passes retractions and subscriptions on. |

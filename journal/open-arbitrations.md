@@ -22,8 +22,7 @@ A run still arbitrates its own faults at once. Every 2 s the leader looks at the
 3. It doubts the executors if no job can execute the step within 20 s, or after five minutes.
 
 The first version doubted them after one attempt. In simulation seed 240, a running job had not recorded enough for it yet, so a healthy
-node was doubted 2.6 s after the fault. The simulation allowed no doubt of a healthy node at all. It now allows one only beside the
-corrupting node, and only of a node that has executed a step whose arbitration has been open for 15 s.
+node was doubted 2.6 s after the fault. For a while the simulation excused such a doubt after 15 s. It now allows no doubt of a healthy node at all.
 
 ## Limits
 

@@ -15,7 +15,7 @@ use syn::visit::{self, Visit};
 use syn::{Attribute, Item};
 
 /// For each release, its commit and the first line of its snapshot. Never change a row.
-const RELEASES: &[(&str, &str)] = &[("ca8a570d", "8 DIGEST")];
+const RELEASES: &[(&str, &str)] = &[("ca8a570d", "8 3c6db9418e29e08c")];
 const RELEASES_WITHOUT_SCHEMA: &[&str] = &["e766293", "437c4ec", "a405c0b", "c489607", "84dff27"];
 /// No node sends their types.
 const EXCLUDED_CRATES: &[&str] = &["hashfold", "history", "oracle", "simulation"];

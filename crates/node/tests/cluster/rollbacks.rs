@@ -491,5 +491,7 @@ async fn a_divergence_is_reported_although_its_nodes_crash_after_replacing_their
     }
     case.start_nodes(&[0, 1]).await;
     assert_eq!(case.cluster.nodes[&0].control().get_divergence().count_reports(), 2);
+    // The log must mark the nodes up again before a record is provably absent.
+    sleep(Duration::from_secs(30)).await;
     case.assert_disputed().await;
 }
