@@ -28,6 +28,9 @@ An upload is disputed if all of these hold. None needs a new row, since each row
 3. The epoch of that upload may have been current at the divergence or later. An older upload precedes both logs.
 4. It may still have a copy. That excludes what the surviving majority both uploaded and deleted.
 
+A read of a disputed upload fails with the code `lost` and a message that names the ways out. The first version answered `unavailable`, which clients retry:
+each read then waited for its whole timeout, although only a person could end the state.
+
 A restored tree brings back the entries that the same entries removed, whatever their epochs, because a client that finds a tree stored sends none of them.
 The restoration is an ordinary upload with an epoch token from before the listing, so it cannot undo a concurrent deletion.
 

@@ -1,7 +1,7 @@
 # After an unnoticed rollback, returning nodes can undo a later deletion
 
 The independent test of the operator's tools found the first case. The attempt to fix it found the second, a lost upload, which the [operator's decision](../diverged-logs.md)
-has since replaced. The table predates that: in its first and third rows, a read is now `unavailable` until that decision. The second row is still open.
+has since replaced. The table predates that: in its first and third rows, a read now fails with the code `lost` until that decision. The second row is still open.
 
 Nodes 0 to 2 of five upload a stored blob again, and nodes 2 to 4 delete it. Between the two requests, node 2 gets an old copy of its disk.
 When all nodes meet, the deletion's log prevails. The grant then has an epoch of the lost entries, and is compared with a tombstone of the other log.

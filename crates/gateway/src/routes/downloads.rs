@@ -73,11 +73,17 @@ impl GatewayState {
         hashes: &[Hash],
     ) -> Result<Vec<Option<Location>>> {
         let statuses = self.node.retention.locate_readable_objects(tenant, hashes).await;
-        statuses
-            .into_iter()
-            .zip(hashes)
-            .map(|(status, hash)| convert_status(status, hash))
-            .collect()
+        let convert_item = |(status, hash)| match status {
+            ObjectStatus::Lost if self.node.control().has_open_divergence() => Err(ApiError::new(
+                ErrorCode::Lost,
+                format!(
+                    "object {hash} may have been uploaded in entries that the control log has lost; \
+                     upload or delete it again, or ask the operator to acknowledge the divergence"
+                ),
+            )),
+            status => convert_status(status, hash),
+        };
+        statuses.into_iter().zip(hashes).map(convert_item).collect()
     }
 
     pub(crate) async fn explain_missing_object(

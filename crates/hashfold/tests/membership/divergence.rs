@@ -44,7 +44,9 @@ fn operator_restores_the_uploads_that_a_returning_node_has_revoked() {
         metrics.contains(&format!("\nhashfold_cluster_open_divergences {value}\n"))
     };
     for hash in &hashes {
-        send(&token, &format!("GET /v1/objects/{hash}"), "").expect_status(503);
+        let error = send(&token, &format!("GET /v1/objects/{hash}"), "").parse_json();
+        assert_eq!(error["code"], "lost");
+        assert!(get_text(&error, "error").contains("divergence"), "{error}");
     }
     assert!(has_metric(1));
     assert_eq!(

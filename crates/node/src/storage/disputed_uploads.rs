@@ -37,19 +37,17 @@ impl Storage {
         uploads.into_iter().map(classify_upload).collect()
     }
 
-    /// Those of `hashes`, which have no valid grant, that may be disputed.
+    /// Those of `hashes`, which have no valid grant, that are disputed.
     pub(super) async fn find_disputed_hashes(
         &self,
         tenant: TenantId,
         hashes: &[Hash],
-    ) -> Set<Hash> {
+    ) -> Result<Set<Hash>, JobError> {
         let Some(entries) = &self.control.get_divergence().open_entries else {
-            return Set::default();
+            return Ok(Set::default());
         };
-        let Ok(objects) = self.find_removed_objects(entries, tenant, hashes).await else {
-            return hashes.iter().copied().collect();
-        };
+        let objects = self.find_removed_objects(entries, tenant, hashes).await?;
         let disputed = objects.into_iter().filter(|(_, is_disputed)| *is_disputed);
-        disputed.map(|(upload, _)| upload.location.handle.hash).collect()
+        Ok(disputed.map(|(upload, _)| upload.location.handle.hash).collect())
     }
 }

@@ -9,9 +9,9 @@ use hashfold_replication::{GrantedObject, LocateError};
 pub enum ObjectStatus<T = Location> {
     /// A record grants it. Only a read shows whether a holder still has the bytes.
     Readable(T),
-    /// A node that has not answered may have a record that grants it, or its upload is disputed.
+    /// A node that has not answered may have a record that grants it.
     Unreachable,
-    /// No record grants it, but a lost one may have. A pack may still have the object.
+    /// No record grants it, but a lost one may have, or its upload is disputed. A pack may still have the object.
     Lost,
     Absent(AbsenceProof),
 }
@@ -82,9 +82,10 @@ impl Storage {
         let missed_hashes = Vec::from_iter(misses.map(|(hash, _)| *hash));
         let disputed_hashes = self.find_disputed_hashes(tenant, &missed_hashes).await;
         let lost_hashes = self.find_lost_grants(tenant, missed_hashes).await;
-        let create_status = |(hash, result)| match disputed_hashes.contains(hash) {
-            true => ObjectStatus::Unreachable,
-            false => ObjectStatus::from_result(result, || lost_hashes.contains(hash)),
+        let create_status = |(hash, result)| match (&disputed_hashes, result) {
+            (Err(_), Err(_)) => ObjectStatus::Unreachable,
+            (Ok(disputed_hashes), _) if disputed_hashes.contains(hash) => ObjectStatus::Lost,
+            (_, result) => ObjectStatus::from_result(result, || lost_hashes.contains(hash)),
         };
         hashes.iter().zip(results).map(create_status).collect()
     }

@@ -391,10 +391,7 @@ impl DisputeCase {
         let mut hashes = self.list_root_hashes();
         for node in self.cluster.nodes.values() {
             let statuses = node.storage.locate_current_objects(TENANT, &hashes).await;
-            assert!(
-                statuses.iter().all(|status| *status == ObjectStatus::Unreachable),
-                "{statuses:?}"
-            );
+            assert!(statuses.iter().all(|status| *status == ObjectStatus::Lost), "{statuses:?}");
             let statuses = node.storage.locate_current_objects(TENANT, &[self.deleted_hash]).await;
             assert!(matches!(statuses[0], ObjectStatus::Absent(_)), "{statuses:?}");
             assert!(node.get_health_report().has_open_divergence);
