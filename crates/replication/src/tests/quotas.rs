@@ -171,7 +171,7 @@ async fn new_quota_coordinator_counts_the_uploads_in_progress() {
         replication.run_within_quota(TENANT, 1000, 100, async {}).await
     };
     let results = tokio::join!(slow_upload, late_upload);
-    assert!(matches!(results, (Ok(()), Err(QuotaError::Exceeded { .. }))), "{results:?}");
+    assert!(matches!(results, (Ok(()), Err(QuotaError::Reserved { .. }))), "{results:?}");
 }
 
 #[tokio::test(start_paused = true)]
