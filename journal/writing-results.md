@@ -30,6 +30,11 @@ CPU is seconds per GB of results, over all nodes. Reads and writes are bytes for
 | Parallel spills, with the chunks | 80 live values of 32 MiB, 4 slots, `--memory 4GiB`: s; CPU | 10.6; 2.0 | 7.0; 2.2 |
 | The three above | 4 × 256 MiB, 17 nodes, stripes: CPU | 16.7 | 8.4 |
 | | `statistics`, 20,000 steps of 64 KiB, median of 4: CPU µs a step | 74 | 59 |
+| A quiet node writes blobs directly | 4 × 256 MiB, stripes: CPU | 8.4 | 7.8, 10.8 |
+| All changes | 4 × 256 MiB, replicas: CPU; read | 23.5, 26.9; 3 | 4.1, 5.0; 0.2 |
+
+The target of 7 CPU seconds with replicas is met. That of 4 with stripes is not, on this machine: the earlier commit, which had measured 3.8 on a quieter one, took 16.7 here. The buffered
+write of a quiet node had 8% of a profile's samples, which is less than the noise between runs, so the last change shows no gain.
 
 The producer may now have eight large outputs in flight instead of two. That matters only where a connection is slower than its link, so it has no local figure.
 
