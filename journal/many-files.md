@@ -83,3 +83,5 @@ The client caches each file's metadata and hash in `$XDG_CACHE_HOME/hashfold`, w
 timestamps or an S3 ETag, and hashes the file again where timestamps are unreliable, as on tmpfs or a read-only image. For a series of 256 or more
 NetCDF files, the time to open it then depends on the number of new files. That does not hold with `preprocess`, or for files
 that differ in more than the combined dimension.
+
+The cache of programs was later replaced by [planning by shapes](planning-by-shapes.md).

@@ -22,7 +22,7 @@ def compare_estimate(client: hashfold.Client, graph: hashfold.Graph, **options: 
     job = run_graph(client, graph, **options)
     record = {
         "script": sys.argv[0].rpartition("/")[2],
-        "has_functions": any('"mounts"' in text for text in graph._definitions.values()),
+        "has_functions": b'"mounts":' in graph._definitions.encode_lines(),
         "seconds": time.perf_counter() - start_time,
         "price": job.get_status().price,
         "estimate": vars(estimate),

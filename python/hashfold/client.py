@@ -269,10 +269,9 @@ class Client:
         raise error_type(answer.get("name"), answer["computation"], answer["error"])
 
     def _upload_graph(self, graph: Graph) -> _native.UploadedGraph:
-        graph_file = graph._encode_lines(graph._definitions)
         blobs = [contents for _, contents in graph._blobs.values()]
         with self._create_progress_bars() as bars:
-            uploaded = self._connection.upload_graph(graph_file, blobs, bars)
+            uploaded = self._connection.upload_graph(graph._definitions, blobs, bars)
         graph._file_hashes = uploaded.file_hashes
         # Checked after hashing, so that no change can come between the two.
         graph._check_file_versions()

@@ -23,8 +23,8 @@ class Estimate:
 
 def estimate_graph(graph: Graph, client: "Client") -> Estimate:
     sizes = {hash: len(contents) for hash, (_, contents) in graph._blobs.items()}
-    graph_file = graph._encode_lines(graph._definitions)
-    record = json.loads(client._connection.estimate_graph(graph_file, sizes | graph._unsent_sizes))
+    sizes |= graph._unsent_sizes
+    record = json.loads(client._connection.estimate_graph(graph._definitions, sizes))
     return Estimate(
         record["estimated_price"],
         record["estimated_duration_ms"] / 1000,

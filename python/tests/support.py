@@ -1,5 +1,6 @@
 """Test data and assertions."""
 
+import json
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -14,6 +15,12 @@ REPOSITORY = Path(__file__).resolve().parents[2]
 PLAIN_OPTIONS = dict.fromkeys(
     ("use_bottleneck", "use_flox", "use_numbagg", "use_opt_einsum"), False
 )
+
+
+def parse_lines(graph: hashfold.Graph) -> dict[str, dict[str, Any]]:
+    """The lines of the graph's file, by their names."""
+    lines = map(json.loads, graph._definitions.encode_lines().splitlines())
+    return {line.pop("name"): line for line in lines}
 
 
 def create_dataset(

@@ -1,8 +1,11 @@
 """Every supported layout and codec decodes exactly. Anything else, or corruption, is an error."""
 
+import contextlib
+import ctypes
 import itertools
 import mmap
 import time
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 from unittest.mock import Mock
@@ -15,11 +18,10 @@ import numpy as np
 import pytest
 import xarray as xr
 import zarr
-from hashfold import _native
 from hashfold.arrays.input import netcdf
 from hashfold.arrays.input.listing import find_local_entry
 from hashfold.arrays.input.versions import is_version_final
-from support import create_dataset
+from support import create_dataset, parse_lines
 from zarr.codecs import BloscCodec, BytesCodec, Crc32cCodec, GzipCodec, TransposeCodec, ZstdCodec
 
 pytestmark = pytest.mark.usefixtures("cluster")
@@ -108,21 +110,27 @@ def test_linked_chunk_directory_is_followed(tmp_path: Path) -> None:
     np.testing.assert_array_equal(dataset.field.values, create_field())
 
 
-def test_unreadable_chunk_directory_is_an_error(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
+@contextlib.contextmanager
+def enforce_file_modes() -> Iterator[None]:
+    """Suspends this thread's capabilities, with which root ignores file modes."""
+    library, version_3 = ctypes.CDLL(None), 0x20080522
+    header, sets = (ctypes.c_uint32 * 2)(version_3, 0), (ctypes.c_uint32 * 6)()
+    assert library.capget(header, sets) == 0
+    effective_set, sets[0] = sets[0], 0
+    assert library.capset(header, sets) == 0
+    try:
+        yield
+    finally:
+        sets[0] = effective_set
+        assert library.capset(header, sets) == 0
+
+
+def test_unreadable_chunk_directory_is_an_error(tmp_path: Path) -> None:
     write_zarr(tmp_path, 3, create_field())
-    scan_directory = _native.list_output_names
-
-    # File modes do not restrict root.
-    def scan_readable_directory(path: Any) -> Any:
-        if path == str(tmp_path / "field/c/3"):
-            raise PermissionError(path)
-        return scan_directory(path)
-
-    monkeypatch.setattr(_native, "list_output_names", scan_readable_directory)
-    with pytest.raises(PermissionError, match="field/c/3"):
+    (tmp_path / "field/c/3").chmod(0o300)
+    with enforce_file_modes(), pytest.raises(PermissionError, match="field/c/3"):
         hashfold.open_dataset(tmp_path)
+    (tmp_path / "field/c/3").chmod(0o700)
 
 
 def test_netcdf_group_has_its_own_values(tmp_path: Path) -> None:
@@ -380,7 +388,7 @@ def test_hash_is_cached_only_for_an_old_unchanged_file(
     check_versions = hashfold.Graph._check_file_versions
 
     def count_file_lines(graph: hashfold.Graph) -> None:
-        hashed_counts.append(sum('"file":' in line for line in graph._definitions.values()))
+        hashed_counts.append(sum("file" in line for line in parse_lines(graph).values()))
         check_versions(graph)
 
     monkeypatch.setattr(hashfold.Graph, "_check_file_versions", count_file_lines)

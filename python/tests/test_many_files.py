@@ -1,6 +1,5 @@
 """The caches for long series of files change neither a dataset nor its graph."""
 
-import json
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -9,10 +8,12 @@ import hashfold
 import numpy as np
 import pytest
 import xarray as xr
+from hashfold.arrays.expressions.nodes import Series
 from hashfold.arrays.input import dataset, listing, series, versions
 from hashfold.arrays.output import zarr_output
-from hashfold.arrays.planning import planner, recipes
-from support import create_dataset
+from hashfold.arrays.planning import planner
+from hashfold.arrays.planning.descriptions import iterate_expressions
+from support import create_dataset, parse_lines
 
 pytestmark = pytest.mark.usefixtures("cluster")
 
@@ -44,7 +45,6 @@ OPERATIONS: list[Callable[[xr.Dataset], Any]] = [
 def shorten_segments(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(series, "MIN_FILE_COUNT", 8)
     monkeypatch.setattr(series, "MIN_SEGMENT_LENGTH", 3)
-    monkeypatch.setattr(recipes, "RUN_LENGTH", 4)
     monkeypatch.setattr(versions, "MIN_FILE_AGE_SECONDS", 0)
     monkeypatch.setattr(versions, "tracks_mapped_writes", lambda *_: True)
 
@@ -59,12 +59,13 @@ def open_at_once(path: Path, **options: Any) -> xr.Dataset:
     return hashfold.open_dataset(path, preprocess=lambda item: item, **options)
 
 
+def reads_series(array: xr.DataArray) -> bool:
+    return any(isinstance(item, Series) for item in iterate_expressions([array.data.expression]))
+
+
 def list_steps(item: Any) -> dict[str, Any]:
     """Each step with the definitions of its inputs, since their names can be positions."""
-    lines = {
-        json.loads(name): json.loads(f"{{{text}}}")
-        for name, text in hashfold.build_graph(item)._definitions.items()
-    }
+    lines = parse_lines(hashfold.build_graph(item))
     return {
         name: (line.get("args"), [lines[n] if n[0] == "#" else n for n in line.get("inputs", ())])
         if "procedure" in line
@@ -86,7 +87,7 @@ def test_cached_graphs_equal_new_ones_on_each_night(tmp_path: Path) -> None:
     for apply_change in changes:
         apply_change()
         cached, expected = hashfold.open_dataset(tmp_path / "*.nc"), open_at_once(tmp_path / "*.nc")
-        assert cached.tas.data.expression.reads_series
+        assert reads_series(cached.tas)
         xr.testing.assert_identical(
             cached.drop_vars(["tas", "area"]), expected.drop_vars(["tas", "area"])
         )
@@ -95,7 +96,7 @@ def test_cached_graphs_equal_new_ones_on_each_night(tmp_path: Path) -> None:
     xr.testing.assert_equal(cached.compute(), EAGER.isel(time=slice(2, None)))
 
 
-def test_a_new_file_opens_and_lowers_only_its_neighbors(
+def test_a_new_file_opens_only_its_neighbors(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     for index in range(FILE_COUNT):
@@ -109,7 +110,6 @@ def test_a_new_file_opens_and_lowers_only_its_neighbors(
         monkeypatch.setattr(owner, name, lambda *args: calls.append(name) or original(*args))  # type: ignore[func-returns-value]
 
     record_calls(dataset, "open_file")
-    record_calls(planner.Plan, "_lower_block")
     result = hashfold.open_dataset(tmp_path / "*.nc").tas.mean("time").compute()
     xr.testing.assert_allclose(result, EAGER.tas.mean("time"))
     segments = list(
@@ -118,8 +118,29 @@ def test_a_new_file_opens_and_lowers_only_its_neighbors(
         )
     )
     assert calls.count("open_file") == len(segments[-1])
-    # The last run of blocks, and no more than two steps that finish the mean.
-    assert calls.count("_lower_block") <= recipes.RUN_LENGTH + 2
+
+
+def test_files_with_their_own_packing_share_structures(tmp_path: Path) -> None:
+    for index in range(FILE_COUNT):
+        packing = {"scale_factor": 0.01 * (index + 1), "add_offset": 280.0 + index}
+        encoding = packing | {"dtype": "i2", "_FillValue": -32767, "zlib": True}
+        part = EAGER.isel(time=[2 * index, 2 * index + 1])
+        part.to_netcdf(tmp_path / f"tas{index}.nc", engine="h5netcdf", encoding={"tas": encoding})
+    expected = xr.concat(
+        [xr.load_dataset(tmp_path / f"tas{i}.nc") for i in range(FILE_COUNT)],
+        "time",
+        data_vars="minimal",
+    )
+    for _ in range(2):
+        cached = hashfold.open_dataset(tmp_path / "*.nc")
+        expressions = iterate_expressions([cached.tas.data.expression])
+        [expression] = [item for item in expressions if isinstance(item, Series)]
+        assert len(set(expression.structures)) == 1
+        for operation in OPERATIONS:
+            assert list_steps(operation(cached)) == list_steps(
+                operation(open_at_once(tmp_path / "*.nc"))
+            )
+        xr.testing.assert_equal(cached.compute(), expected)
 
 
 @pytest.mark.parametrize("options", [{}, {"concat_dim": "time", "chunks": {"time": 1}}])
@@ -153,7 +174,7 @@ def test_each_variable_may_have_its_own_files(tmp_path: Path) -> None:
         write_file(tmp_path, index)
         write_file(tmp_path, index, EAGER.rename(tas="pr"), "pr")
     cached = hashfold.open_dataset(tmp_path / "*.nc")
-    assert cached.pr.data.expression.reads_series
+    assert reads_series(cached.pr)
     assert list_steps(cached) == list_steps(open_at_once(tmp_path / "*.nc"))
 
 

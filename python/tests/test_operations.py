@@ -10,7 +10,7 @@ import pytest
 import scipy.sparse
 import xarray as xr
 from hashfold.arrays.expressions import blocks, rechunking
-from support import assert_agreement, create_dataset, write_and_open
+from support import assert_agreement, create_dataset, parse_lines, write_and_open
 
 pytestmark = [
     pytest.mark.usefixtures("cluster"),
@@ -185,7 +185,7 @@ def test_quantiles_rechunk_in_stages(datasets: Datasets, monkeypatch: pytest.Mon
 
 
 def count_decoding_steps(array: xr.DataArray) -> int:
-    return sum("(tas in" in name for name in hashfold.build_graph(array)._definitions)
+    return sum("(tas in" in name for name in parse_lines(hashfold.build_graph(array)))
 
 
 @pytest.mark.parametrize("name", ["median", "cumsum"])

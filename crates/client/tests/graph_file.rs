@@ -1,6 +1,8 @@
 //! Graph files: their meaning, their errors, and agreement with `GraphBuilder`.
 
-use hashfold_client::graph_file::{GraphFile, GraphFileError, MAX_LINE_BYTES, Retention};
+use hashfold_client::graph_file::{
+    GraphFile, GraphFileError, LineIndex, LineTable, MAX_LINE_BYTES, Retention,
+};
 use hashfold_model::{
     Application, Argument, Graph, GraphBuilder, Hash, Kind, Limits, Operation, ResultMode, Thunk,
 };
@@ -32,6 +34,79 @@ fn list_outputs(graph: &Graph) -> Vec<&str> {
 
 fn hash_text(text: &str) -> Hash {
     Kind::Blob.hash_bytes(text.as_bytes())
+}
+
+/// Each line has a name, a definition that names its targets by index, and the targets.
+struct Table(Vec<(String, String, Vec<LineIndex>)>);
+
+impl<'a> LineTable<'a> for &'a Table {
+    fn count_lines(&self) -> usize {
+        self.0.len()
+    }
+
+    fn get_name(&self, line: usize) -> &'a str {
+        &self.0[line].0
+    }
+
+    fn is_step(&self, line: usize) -> bool {
+        !self.0[line].2.is_empty()
+    }
+
+    fn describe_line(&self, line: usize, key: &mut Vec<u64>, targets: &mut Vec<LineIndex>) {
+        key.extend(self.0[line].1.bytes().map(u64::from));
+        targets.extend(&self.0[line].2);
+    }
+
+    fn write_template(&self, line: usize, text: &mut String) {
+        let (name, definition, _) = &self.0[line];
+        text.push_str(&format!(r#"{{"name":"{name}",{definition}}}"#));
+    }
+}
+
+impl Table {
+    fn write_text(&self) -> String {
+        let write_line = |line: usize| {
+            let mut text = String::new();
+            (&self).write_template(line, &mut text);
+            for (index, target) in self.0[line].2.iter().enumerate() {
+                let name = &self.0[*target as usize].0;
+                text = text.replace(&format!(r#""{index}""#), &format!(r#""{name}""#));
+            }
+            text + "\n"
+        };
+        (0..self.0.len()).map(write_line).collect()
+    }
+}
+
+#[test]
+fn assembled_lines_give_the_graph_and_the_errors_of_their_text() {
+    let mut lines = vec![("n0".to_owned(), r#""text":"module""#.to_owned(), vec![])];
+    for line in 1..5000 {
+        let (definition, targets) = match line % 4 {
+            1 => (format!(r#""hash":"{}""#, hash_text(&(line / 8).to_string())), vec![]),
+            2 => (format!(r#""select":"0","offset":{},"length":2"#, line % 7), vec![line - 1]),
+            3 => (
+                r#""procedure":"0","inputs":{"z":"1","a":"2"},"thunks":{"t":"3"},"limits":{"fuel":5}"#.into(),
+                vec![0, line / 2, line - 2, line - 1],
+            ),
+            _ => (format!(r#""procedure":"0","inputs":["1"],"output":{}"#, line % 3 == 0), vec![0, line - 1]),
+        };
+        lines.push((format!("n{line}"), definition, targets));
+    }
+    let last_lines = [
+        ("last", r#""procedure":"0","thunks":["1"]"#, true),
+        ("n7", r#""procedure":"0","thunks":["1"]"#, false),
+        ("", r#""procedure":"0","inputs":["1"],"output":false"#, false),
+        ("last", r#""procedure":"1","thunks":["0"]"#, false),
+        ("last", r#""procedure":"0","inputs":{"a/b":"1"}"#, false),
+    ];
+    for (name, definition, is_valid) in last_lines {
+        let table = Table([&lines[..], &[(name.into(), definition.into(), vec![0, 2])]].concat());
+        let graph =
+            GraphFile::assemble(&&table).and_then(|file| file.into_graph(Retention::Outputs));
+        assert_eq!(graph.is_ok(), is_valid, "{name}: {definition}");
+        assert_eq!(graph, parse_graph(table.write_text()));
+    }
 }
 
 #[test]

@@ -29,6 +29,8 @@ pub struct Terms {
     pub result_bytes: f64,
     /// The input, offset and size of each.
     loaded_chunks: Set<[usize; 3]>,
+    /// That of each chunk whose size is given as 0, because it is a whole input.
+    whole_input_bytes: f64,
 }
 
 fn get_items(value: &Value) -> &[Value] {
@@ -68,6 +70,21 @@ fn sum_chunk_lengths(axis: &Value) -> f64 {
 
 fn count_stored_elements(array: &Value) -> f64 {
     get_items(&array["axes"]).iter().map(sum_chunk_lengths).product()
+}
+
+/// The input, offset and size.
+fn get_chunk_range(chunk: &Value) -> [usize; 3] {
+    [0, 1, 2].map(|index| get_index(&chunk[index]))
+}
+
+/// Divides the part of `input_bytes` that no chunk's size explains among the chunks of size 0.
+fn estimate_whole_input_bytes(expression: &Value, input_bytes: f64) -> f64 {
+    let instructions = get_items(&expression["instructions"]).iter();
+    let chunks = instructions.flat_map(|item| get_items(&item["read"]["chunks"]));
+    let ranges: Set<_> = chunks.filter(|chunk| !chunk.is_null()).map(get_chunk_range).collect();
+    let known_bytes = ranges.iter().fold(0usize, |total, [.., size]| total.saturating_add(*size));
+    let whole_count = ranges.iter().filter(|[.., size]| *size == 0).count();
+    (input_bytes - known_bytes as f64).max(0.0) / whole_count.max(1) as f64
 }
 
 /// The index of the last stored axis that varies along `axis` of the iteration space.
@@ -170,10 +187,13 @@ impl Terms {
             self.add_units("read_table_rows", row_count);
         }
         // Reads of one chunk share its decoded bytes.
-        let new_chunks = chunks.iter().filter(|chunk| {
-            !chunk.is_null() && self.loaded_chunks.insert([0, 1, 2].map(|i| get_index(&chunk[i])))
-        });
-        let sizes: Vec<f64> = new_chunks.map(|chunk| get_number(&chunk[2])).collect();
+        let new_chunks = chunks
+            .iter()
+            .filter(|chunk| !chunk.is_null() && self.loaded_chunks.insert(get_chunk_range(chunk)));
+        let sizes = new_chunks.map(|chunk| get_number(&chunk[2]));
+        let sizes = Vec::from_iter(
+            sizes.map(|size| if size == 0.0 { self.whole_input_bytes } else { size }),
+        );
         let (present_count, stored_bytes) = (sizes.len() as f64, sizes.iter().sum());
         let decoded_bytes =
             count_stored_elements(array) * get_element_bytes(&array["dtype"]) * present_count
@@ -329,6 +349,7 @@ pub fn count_terms(operation: &Operation, input_bytes: f64) -> Option<Terms> {
     terms.add_units("program_bytes", text.len() as f64);
     match get_variant(&program["task"]) {
         ("evaluate", expression) if !has_too_many_axes(expression) => {
+            terms.whole_input_bytes = estimate_whole_input_bytes(expression, input_bytes);
             terms.count_evaluation(&program, expression, &grouping);
         }
         ("merge", merge) => terms.count_merge(&program, merge, input_bytes),
@@ -360,15 +381,27 @@ mod tests {
     use hashfold_model::{Application, ResultMode};
     use serde_json::json;
 
-    fn is_priced(expression: &Value) -> bool {
-        let application = Application {
+    fn create_operation(expression: &Value) -> Operation {
+        Operation::Apply(Application {
             args: vec![format!(r#"{PROGRAM_PREFIX}{{"evaluate":{expression}}}}}"#)],
             env: Vec::new(),
             paths: Vec::new(),
             salt: String::new(),
             result: ResultMode::Stdout,
-        };
-        predict_step(&Operation::Apply(application), 0.0).is_some()
+        })
+    }
+
+    fn is_priced(expression: &Value) -> bool {
+        predict_step(&create_operation(expression), 0.0).is_some()
+    }
+
+    #[test]
+    fn chunks_of_size_zero_share_the_unexplained_input_bytes() {
+        let chunks = json!([[0, 0, 0, 0, 0], null, [1, 0, 0, 0, 0], [2, 0, 100, 0, 0]]);
+        let read = json!({"read": {"codecs": ["zlib"], "chunks": chunks}});
+        let operation = create_operation(&json!({"instructions": [read, read]}));
+        let terms = count_terms(&operation, 5000.0).unwrap();
+        assert_eq!(terms.counts["codec_input.zlib"], 5000.0);
     }
 
     #[test]

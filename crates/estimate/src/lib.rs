@@ -23,6 +23,9 @@ const SECONDS_PER_LEVEL: f64 = 0.0005;
 const SECONDS_PER_JOB: f64 = 0.02;
 /// A longer program is parsed once, with the input size of the first step that has it.
 const MAX_REPARSED_PROGRAM_BYTES: usize = 4096;
+/// A shorter one is parsed once for all input sizes that are equal in their leading bits, since
+/// millions of steps may run it on chunks of different compressed sizes.
+const SIGNIFICANT_SIZE_BITS: u32 = 10;
 
 /// The cost of a step, with the thunks that it awaits or tail-calls.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -165,8 +168,9 @@ impl<'a> SizedGraph<'a> {
         self.propagate_sizes(steps, |sized, step, input_bytes| {
             let operation = graph.get_operation(step);
             let is_short = kernels::measure_program(operation) <= MAX_REPARSED_PROGRAM_BYTES;
-            let program_key =
-                (graph.get_operation_index(step), is_short.then_some(input_bytes.to_bits()));
+            let size_class =
+                input_bytes.to_bits() >> (f64::MANTISSA_DIGITS - SIGNIFICANT_SIZE_BITS);
+            let program_key = (graph.get_operation_index(step), is_short.then_some(size_class));
             let program_cost = *(program_costs.entry(program_key))
                 .or_insert_with(|| kernels::predict_step(operation, input_bytes));
             let cost = program_cost.or_else(|| history.predict_step(&Signature::new(sized, step)?));

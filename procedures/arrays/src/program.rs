@@ -1,4 +1,4 @@
-//! The program format, which `python/hashfold/arrays/planning/lowering.py` writes.
+//! The program format, which `python/native/src/planner/program.rs` writes.
 
 use crate::codecs::Codec;
 use crate::element::ElementType;

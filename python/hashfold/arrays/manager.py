@@ -208,7 +208,7 @@ def estimate_job(
         case [Graph() as graph]:
             return estimate_graph(graph, client)
     plan = plan_objects(objects, client, is_estimate=True)
-    return estimate_graph(plan.graph, client) if plan.graph._output_names else Estimate(0, 0, 0, 0)
+    return estimate_graph(plan.graph, client) if plan.has_tiles else Estimate(0, 0, 0, 0)
 
 
 def plan_objects(objects: Sequence[Any], client: Client | None, is_estimate: bool) -> Plan:

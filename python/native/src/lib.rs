@@ -1,20 +1,25 @@
 //! `hashfold._native`: blocking bindings to the Rust client. `hashfold/_native.pyi` has the types.
 //!
-//! Graphs cross the boundary as graph files, and replies as the HTTP API's JSON records, so the
-//! Python package contains no hashing or encoding of its own.
+//! Graphs are held as [`Definitions`], and replies cross the boundary as the HTTP API's JSON
+//! records, so the Python package contains no hashing or encoding of its own.
 
 mod commit;
+mod definitions;
 mod export;
 mod job_queries;
+mod listing;
+mod paged_map;
+mod planner;
 mod refs;
 mod shares;
 mod storage;
 
 use bytes::Bytes;
+use definitions::Definitions;
 use hashfold_client::api::{
     Answer, AnswerRecord, ErrorCode, JobOptions, JobReport, JobReportRecord,
 };
-use hashfold_client::graph_file::{GraphFile, Retention};
+use hashfold_client::graph_file::Retention;
 use hashfold_client::{
     Client, ClientError, ClientOptions, ClusterDirectory, Progress, hash_paths, resolve_files,
 };
@@ -178,12 +183,13 @@ impl Connection {
     fn upload_graph(
         &self,
         python: Python<'_>,
-        graph_file: &[u8],
+        definitions: &Definitions,
         blobs: Vec<PyBackedBytes>,
         on_progress: Option<Bound<'_, PyAny>>,
     ) -> PyResult<UploadedGraph> {
         self.run_request(python, on_progress, async |client| {
-            let (client, mut file) = (client.for_job_inputs(), GraphFile::parse(graph_file)?);
+            let (client, names) = (client.for_job_inputs(), definitions.list_names());
+            let mut file = definitions.assemble_file(&names)?;
             client.store_blobs(blobs.into_iter().map(Bytes::from_owner).collect(), false).await?;
             let paths: Vec<String> =
                 file.list_files().iter().map(|file| file.path.into()).collect();
@@ -224,13 +230,14 @@ impl Connection {
     fn estimate_graph(
         &self,
         python: Python<'_>,
-        graph_file: &[u8],
+        definitions: &Definitions,
         sizes: HashMap<String, u64>,
     ) -> PyResult<String> {
         let parse_entry = |(hash, size): (&String, &u64)| Ok((parse_identifier(hash)?, *size));
         let sizes = sizes.iter().map(parse_entry).collect::<PyResult<_>>()?;
         self.run_request(python, None, async |client| {
-            let mut file = GraphFile::parse(graph_file)?;
+            let names = definitions.list_names();
+            let mut file = definitions.assemble_file(&names)?;
             let paths: Vec<PathBuf> =
                 file.list_files().iter().map(|file| file.path.into()).collect();
             let (_, objects) = resolve_files(&mut file, hash_paths(&paths, &|_| {}))?;
@@ -390,6 +397,10 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<shares::ShareConnection>()?;
     module.add_class::<job_queries::JobQueryConnection>()?;
     module.add_class::<UploadedGraph>()?;
+    module.add_class::<Definitions>()?;
+    module.add_class::<planner::Invocations>()?;
+    module.add_function(wrap_pyfunction!(listing::list_local_files, module)?)?;
+    module.add_function(wrap_pyfunction!(planner::plan_steps, module)?)?;
     module.add_function(wrap_pyfunction!(hash_file, module)?)?;
     module.add_function(wrap_pyfunction!(hash_blob, module)?)
 }

@@ -1,5 +1,6 @@
 //! Parses a run of consecutive lines, independently of the rest of the file.
 
+use super::MAX_LINE_BYTES;
 use super::pattern::{Pattern, Patterns};
 use super::syntax::{Entries, Fields, Integer, Text};
 use hashfold_model::{
@@ -140,6 +141,9 @@ impl<'a> BlockParser<'a> {
 
     /// After an error, the parser must be discarded.
     pub fn parse_line(&mut self, bytes: &'a [u8]) -> Result<(), String> {
+        if bytes.len() > MAX_LINE_BYTES {
+            return Err(format!("{} bytes exceed the limit {MAX_LINE_BYTES}", bytes.len()));
+        }
         let text =
             str::from_utf8(bytes).map_err(|error| format!("the text is not UTF-8: {error}"))?;
         if let Some((pattern, variables, definition)) = self.patterns.match_line(text) {

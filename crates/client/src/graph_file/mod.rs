@@ -3,6 +3,7 @@
 //! Parsing is on the critical path of every job, so blocks of lines are parsed in parallel, strings
 //! are borrowed, and no computation hash is computed. Nothing recurses on the graph's depth.
 
+mod assembly;
 mod block;
 mod build;
 mod layout;
@@ -13,6 +14,7 @@ mod prefix;
 mod ref_lines;
 mod syntax;
 
+pub use assembly::LineTable;
 use block::{Block, BlockParser, Definition, Line, LineSummary};
 use hashfold_model::{Argument, Hash};
 pub use layout::DataLine;
@@ -61,6 +63,9 @@ pub enum Retention {
 /// The position of a line among the non-blank lines.
 pub type LineIndex = u32;
 
+/// A line's index, and a message.
+type LineError = (usize, String);
+
 /// A `file` line.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct FileInput<'a> {
@@ -88,6 +93,8 @@ pub struct GraphFile<'a> {
 struct Source<'a> {
     bytes: &'a [u8],
     line_offsets: Vec<u32>,
+    /// An assembled file has no bytes, and no blank lines.
+    has_text: bool,
 }
 
 impl<'a> Source<'a> {
@@ -116,7 +123,7 @@ impl<'a> Source<'a> {
             let message = format!("the file has {line_count} lines; the limit is {MAX_LINE_COUNT}");
             return Err(GraphFileError::File(message));
         }
-        Ok(Self { bytes, line_offsets: blocks.concat() })
+        Ok(Self { bytes, line_offsets: blocks.concat(), has_text: true })
     }
 
     fn get_text(&self, line: usize) -> &'a [u8] {
@@ -126,12 +133,15 @@ impl<'a> Source<'a> {
 
     /// Takes time in proportion to the file's size, so it is called only for errors.
     fn compute_line_number(&self, line: usize) -> usize {
+        if !self.has_text {
+            return line + 1;
+        }
         let text = &self.bytes[..self.line_offsets[line] as usize];
         let crlf_count = memchr::memmem::find_iter(text, b"\r\n").count();
         1 + memchr::memchr2_iter(b'\n', b'\r', text).count() - crlf_count
     }
 
-    fn create_error(&self, (line, message): (usize, String)) -> GraphFileError {
+    fn create_error(&self, (line, message): LineError) -> GraphFileError {
         GraphFileError::Line { line_number: self.compute_line_number(line), message }
     }
 
@@ -139,12 +149,7 @@ impl<'a> Source<'a> {
         let blocks = map_blocks(self.line_offsets.len(), BLOCK_LENGTH, |lines| {
             let mut parser = BlockParser::new(self.bytes, lines.len());
             for line in lines {
-                let text = self.get_text(line);
-                if text.len() > MAX_LINE_BYTES {
-                    let size = text.len();
-                    return Err((line, format!("{size} bytes exceed the limit {MAX_LINE_BYTES}")));
-                }
-                parser.parse_line(text).map_err(|message| (line, message))?;
+                parser.parse_line(self.get_text(line)).map_err(|message| (line, message))?;
             }
             Ok(parser.finish())
         });
@@ -211,9 +216,14 @@ impl<'a> GraphFile<'a> {
         let mut file = Self { source, blocks, arguments, is_output, step_order };
         file.arguments = file.resolve_names().map_err(|error| file.source.create_error(error))?;
         file.blocks.iter_mut().for_each(|block| block.dependencies = Vec::new());
-        file.is_output = file.find_outputs();
-        file.step_order = file.order_steps()?;
-        Ok(file)
+        file.finish_analysis()
+    }
+
+    /// Call it once the arguments are resolved.
+    fn finish_analysis(mut self) -> Result<Self, GraphFileError> {
+        self.is_output = self.find_outputs();
+        self.step_order = self.order_steps()?;
+        Ok(self)
     }
 
     /// The number of `procedure` and `select` lines.
@@ -248,7 +258,8 @@ impl<'a> GraphFile<'a> {
         &self.arguments[line / BLOCK_LENGTH][start as usize..end as usize]
     }
 
-    fn resolve_names(&self) -> Result<Vec<Vec<Argument<LineIndex>>>, (usize, String)> {
+    /// Fails if a name is not unique.
+    fn index_names<'s>(&'s self) -> Result<KeyIndex<impl Fn(usize) -> &'s [u8] + Sync>, LineError> {
         let names = KeyIndex::new(self.line_count(), |line| self.get_line(line).name.as_bytes());
         if let Some(&(line, first_line)) = names.duplicates.iter().min() {
             let name = &self.get_line(line as usize).name;
@@ -256,6 +267,11 @@ impl<'a> GraphFile<'a> {
             let message = format!("duplicate name {name:?}, first defined on line {line_number}");
             return Err((line as usize, message));
         }
+        Ok(names)
+    }
+
+    fn resolve_names(&self) -> Result<Vec<Vec<Argument<LineIndex>>>, LineError> {
+        let names = self.index_names()?;
         let blocks = map_blocks(self.line_count(), BLOCK_LENGTH, |lines| {
             let block = &self.blocks[lines.start / BLOCK_LENGTH];
             let (dependencies, mut names) =

@@ -23,7 +23,7 @@ pub struct RefLines {
 }
 
 fn create_error(bytes: &[u8], line: &RefLine, message: &str) -> GraphFileError {
-    let source = Source { bytes, line_offsets: vec![line.range.start as u32] };
+    let source = Source { bytes, line_offsets: vec![line.range.start as u32], has_text: true };
     source.create_error((0, format!("{:?}: {message}", line.name)))
 }
 

@@ -17,7 +17,7 @@ from hashfold.arrays.operations.interpolation import interpolate_gaps, interpola
 from hashfold.arrays.operations.lines import reduce_lines, scan_lines, select_function
 from hashfold.arrays.operations.reductions import reduce_quantiles
 from hashfold.arrays.operations.tables import find_intervals, find_labels
-from hashfold.arrays.planning.lowering import format_number
+from hashfold.arrays.planning.programs import format_number
 
 
 def compute_weighted_quantiles(

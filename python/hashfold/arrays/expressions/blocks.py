@@ -83,9 +83,9 @@ def split_blocks(
         if size <= limit:
             break
         shape[axis] = max(1, limit // (size // shape[axis]))
-        ranges = zip(result[axis][:-1], result[axis][1:], strict=True)
-        starts = [np.arange(start, stop, shape[axis]) for start, stop in ranges]
-        result[axis] = np.concatenate([*starts, result[axis][-1:]])
+        starts, counts = result[axis][:-1], -(-np.diff(result[axis]) // shape[axis])
+        ranks = np.arange(counts.sum()) - np.repeat(np.cumsum(counts) - counts, counts)
+        result[axis] = np.append(np.repeat(starts, counts) + ranks * shape[axis], result[axis][-1])
     return tuple(result)
 
 

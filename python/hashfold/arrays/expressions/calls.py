@@ -49,7 +49,11 @@ class Procedure(Protocol):
     # Whether the step itself fails unless it wrote the outputs' exact size.
     checks_outputs: bool
 
-    def add_step(self, graph: Graph, invocation: Invocation) -> Node: ...
+    def add_step(self, graph: Graph, invocation: Invocation) -> Node:
+        """It is called once for each combination of block types, and the planner repeats its steps.
+
+        Those are the steps whose names end with `invocation.name`. The last one is returned.
+        """
 
 
 @dataclass(frozen=True, eq=False)
@@ -68,8 +72,3 @@ class CallResult(Tiled):
         super().__init__(call.outputs[index].boundaries, call.outputs[index].dtype, operands)
         self.call = call
         self.index = index
-
-    def find_position(self, coordinates: Coordinates) -> Coordinates:
-        """The grid position of a tile. It is the first along axes that this output lacks."""
-        indexes = dict(zip(self.call.outputs[self.index].grid_axes, coordinates, strict=True))
-        return tuple(indexes.get(axis, 0) for axis in range(self.call.grid_ndim))

@@ -6,6 +6,7 @@ step reads only the chunks that it needs, and no view is ever materialized.
 """
 
 from collections.abc import Callable, Sequence
+from dataclasses import dataclass
 from typing import Any, TypeAlias
 
 import numpy as np
@@ -13,7 +14,7 @@ from numpy.typing import NDArray
 
 from hashfold.arrays.expressions import blocks
 from hashfold.arrays.expressions.blocks import Boundaries, Index
-from hashfold.arrays.expressions.storage import StoredArray, StoredFile
+from hashfold.arrays.expressions.storage import Encoding, StoredArray, StoredFile
 from hashfold.errors import UnsupportedOperationError
 
 # A variant of `Reducer` in `procedures/arrays/src/program.rs`.
@@ -62,7 +63,6 @@ class Expression:
         self.dtype = dtype.newbyteorder("=")
         self.operands = tuple(operands)
         self.reads_files: bool = any(operand.reads_files for operand in operands)
-        self.reads_series: bool = any(operand.reads_series for operand in operands)
         # Whether all stored data is read from the tiles of `rechunking.stage_axes`.
         self.is_staged: bool = not is_origin or isinstance(self, View)
         self.is_staged &= all(item.is_staged or not item.origins for item in operands)
@@ -190,15 +190,37 @@ class Concatenation(Expression):
         )
         super().__init__(boundaries, operands[0].dtype, operands)
 
-    def get_part(self, index: int) -> Expression:
-        return self.operands[index]
+    def get_part(self, index: int) -> tuple[Expression, None]:
+        """Like `Series.get_part`."""
+        return self.operands[index], None
+
+
+@dataclass(eq=False)
+class ScalarParameter:
+    """In a part of a `Series`, it stands for a `Constant` whose one value is argument `index`."""
+
+    index: int
+    shape: tuple[int, ...]
+    dtype: np.dtype[Any]
+
+
+@dataclass(eq=False)
+class SourceParameter:
+    """In a part of a `Series`, it stands for a `Source` whose chunk finder is argument `index`."""
+
+    index: int
+    shape: tuple[int, ...]
+    dtype: np.dtype[Any]
+    chunk_boundaries: Boundaries
+    encoding: Encoding
+    name: str
 
 
 class Series(Expression):
     """Stands for `original`, a concatenation of one expression for each of `files`.
 
-    Those parts are not its operands. Each stays encoded in `contents` until a block that reads it
-    is lowered. `identity` and a file's fingerprint together determine the file's part.
+    Those parts are not its operands, and stay encoded until a block reads them. Each is one of
+    `structures`, an expression with parameters that most files share, and the file's `arguments`.
     """
 
     def __init__(
@@ -206,23 +228,24 @@ class Series(Expression):
         original: Expression,
         axis: int,
         offsets: Index,
-        identity: str,
         files: list[StoredFile],
-        contents: list[bytes],
-        decode_part: Callable[[bytes, StoredFile], Expression],
+        structures: list[bytes],
+        arguments: list[bytes],
+        decode_value: Callable[[bytes, Sequence[StoredFile]], Any],
     ) -> None:
         super().__init__(original.boundaries, original.dtype, is_origin=True)
-        self.reads_files = self.reads_series = True
+        self.reads_files = True
         self.has_inexact_integers = original.has_inexact_integers
-        self.axis, self.offsets, self.identity = axis, offsets, identity
-        self.files, self.contents, self._decode_part = files, contents, decode_part
-        self._parts: dict[int, Expression] = {}
+        self.axis, self.offsets, self.files = axis, offsets, files
+        self.structures, self.arguments, self._decode_value = structures, arguments, decode_value
+        self._decoded_structures: dict[bytes, Any] = {}
 
-    def get_part(self, index: int) -> Expression:
-        if index not in self._parts:
-            part = self._decode_part(self.contents[index], self.files[index])
-            self._parts.setdefault(index, part)
-        return self._parts[index]
+    def get_part(self, index: int) -> tuple[Any, list[Any]]:
+        """The part's structure, and its arguments."""
+        contents, files = self.structures[index], [self.files[index]]
+        if contents not in self._decoded_structures:
+            self._decoded_structures.setdefault(contents, self._decode_value(contents, files))
+        return self._decoded_structures[contents], self._decode_value(self.arguments[index], files)
 
 
 class Tiled(Expression):
@@ -232,7 +255,7 @@ class Tiled(Expression):
         self, boundaries: Boundaries, dtype: np.dtype[Any], operands: Sequence[Expression]
     ) -> None:
         super().__init__(boundaries, dtype, operands, is_origin=True)
-        self.reads_files = self.reads_series = self.has_inexact_integers = False
+        self.reads_files = self.has_inexact_integers = False
 
 
 class Reduction(Tiled):

@@ -7,7 +7,7 @@ import numpy as np
 
 from hashfold.arrays.array import refuse_operation
 from hashfold.arrays.expressions import blocks, views
-from hashfold.arrays.expressions.nodes import Expression, Reduction
+from hashfold.arrays.expressions.nodes import Expression, Reduction, View
 
 # A step holds 8 bytes for each sample of each of its lines.
 LINE_BLOCK_ELEMENTS = 1 << 23
@@ -69,6 +69,25 @@ def stage_axes(operand: Expression, merged_axes: Sequence[int]) -> Expression:
     return views.transpose_axes(stage, np.argsort(order).tolist())
 
 
+def stage_before_repetition(operand: Expression, merged_axes: Sequence[int]) -> Expression:
+    """Like `stage_axes`, but a view that repeats elements is applied after the stage.
+
+    An anomaly repeats its climatology for each time, and a copy of that has the size of the data.
+    """
+    base = operand
+    while isinstance(base, View):
+        base = base.operands[0]
+    if not isinstance(operand, View) or math.prod(base.shape) >= math.prod(operand.shape):
+        return stage_axes(operand, merged_axes)
+    inner_axes = [
+        inner_axis
+        for inner_axis, key in enumerate(operand.keys)
+        if any(key.shape[axis] > 1 for axis in merged_axes)
+    ]
+    stage = stage_before_repetition(operand.operands[0], inner_axes)
+    return View(stage, operand.keys, operand.shape)
+
+
 def set_boundaries(operand: Expression, boundaries: blocks.Boundaries) -> Expression:
     """Without a stage, each block of `.chunk(time=-1, lat=10)` would decode every file."""
     pairs = enumerate(zip(operand.boundaries, boundaries, strict=True))
@@ -112,7 +131,7 @@ def align_operands(operands: Sequence[Expression]) -> list[Expression]:
             merged_axes = [
                 axis % len(boundaries) for axis in axes_of_both if differences[axis] >= 0
             ]
-            stage = stage_axes(operand, merged_axes)
+            stage = stage_before_repetition(operand, merged_axes)
             operand.aligned_copies[key] = views.map_axes(
                 stage, range(len(boundaries)), stage.shape, tuple(boundaries)
             )

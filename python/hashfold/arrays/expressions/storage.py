@@ -12,8 +12,6 @@ import numpy as np
 from fsspec import AbstractFileSystem
 from numpy.typing import NDArray
 
-from hashfold.graph import Node
-
 # A variant of `Codec` in `procedures/arrays/src/codecs.rs`.
 Codec: TypeAlias = str | dict[str, Any]
 Coordinates: TypeAlias = tuple[int, ...]
@@ -36,7 +34,7 @@ def set_variable(variable: ContextVar[Any], value: Any) -> Iterator[None]:
         variable.reset(token)
 
 
-@dataclass(frozen=True)
+@dataclass(frozen=True, slots=True)
 class StoredFile:
     """A provider's file, which is stored in the cluster unconverted."""
 
@@ -55,16 +53,8 @@ class StoredFile:
         return hash(self.path)
 
 
-class StepResult(NamedTuple):
-    node: Node
-    size: int
-
-
-Blob: TypeAlias = StoredFile | StepResult
-
-
 class Chunk(NamedTuple):
-    blob: Blob
+    blob: StoredFile
     offset: int
     size: int
     # Bit `i` is set if codec `i` was not applied.

@@ -26,7 +26,7 @@ from hashfold.arrays.expressions.nodes import (
 from hashfold.arrays.expressions.storage import Chunk, StoredArray, StoredFile
 from hashfold.arrays.input.cache import FileCache
 from hashfold.arrays.input.versions import check_content_hash, read_version
-from hashfold.arrays.planning.planner import iterate_expressions
+from hashfold.arrays.planning.descriptions import iterate_expressions
 
 # Arrays whose stored bytes differ are decoded on the client if they are at most this large.
 MAX_DECODED_ELEMENTS = 1 << 27

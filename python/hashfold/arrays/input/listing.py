@@ -122,14 +122,6 @@ def find_entry(
     return file or StoredFile(path, details["size"], get_remote_version(details), file_system)
 
 
-def list_local_files(path: str) -> Iterator[StoredFile]:
-    if file := find_local_entry(path):
-        yield file
-    else:
-        for name in _native.list_output_names(path):
-            yield from list_local_files(os.path.join(path, name))
-
-
 def list_files(file_system: AbstractFileSystem, path: str) -> Iterator[StoredFile]:
     """Yields every file under `path`, or raises.
 
@@ -139,7 +131,7 @@ def list_files(file_system: AbstractFileSystem, path: str) -> Iterator[StoredFil
     if isinstance(file_system, BucketFileSystem | IcechunkFileSystem):
         yield from file_system.list_files(path)
     elif isinstance(file_system, LocalFileSystem):
-        yield from list_local_files(path)
+        yield from map(StoredFile, *_native.list_local_files(path))
     elif hasattr(file_system, "split_path"):
         listing = file_system.find(path, detail=True).items()
         yield from filter(None, (find_entry(file_system, *item) for item in listing))

@@ -19,7 +19,16 @@ import xarray as xr
 
 from hashfold import _native
 from hashfold.arrays.array import LazyArray
-from hashfold.arrays.expressions.nodes import Concatenation, Expression, Series, Source, Tiled
+from hashfold.arrays.expressions.nodes import (
+    Concatenation,
+    Constant,
+    Expression,
+    ScalarParameter,
+    Series,
+    Source,
+    SourceParameter,
+    Tiled,
+)
 from hashfold.arrays.expressions.storage import StoredFile
 from hashfold.arrays.input.cache import FileCache, get_location
 from hashfold.arrays.input.combining import (
@@ -30,7 +39,7 @@ from hashfold.arrays.input.combining import (
 )
 from hashfold.arrays.input.versions import trust_version
 from hashfold.arrays.planning.collector import pause_collector
-from hashfold.arrays.planning.planner import iterate_expressions
+from hashfold.arrays.planning.descriptions import iterate_expressions
 from hashfold.errors import InvalidInputError
 
 MIN_FILE_COUNT = 256
@@ -64,6 +73,24 @@ class FilePickler(pickle.Pickler):
         return self._indexes[value.path] if type(value) is StoredFile else None
 
 
+class StructurePickler(FilePickler):
+    """Replaces what may differ between files of one layout by parameters."""
+
+    def __init__(self, stream: io.BytesIO, file: StoredFile) -> None:
+        super().__init__(stream, [file])
+        self.arguments: list[Any] = []
+
+    def reducer_override(self, value: Any) -> Any:
+        if type(value) is Constant and value.values.size == 1:
+            self.arguments.append(float(value.values.item()))
+            return ScalarParameter, (len(self.arguments) - 1, value.shape, value.dtype)
+        if type(value) is Source:
+            self.arguments.append(value.stored.find_chunk)
+            layout = (value.chunk_boundaries, value.stored.encoding, value.stored.name)
+            return SourceParameter, (len(self.arguments) - 1, value.shape, value.dtype, *layout)
+        return NotImplemented
+
+
 class FileUnpickler(pickle.Unpickler):
     def __init__(self, contents: bytes, files: Sequence[StoredFile]) -> None:
         super().__init__(io.BytesIO(contents))
@@ -83,8 +110,12 @@ def decode_value(contents: bytes, files: Sequence[StoredFile]) -> Any:
     return FileUnpickler(contents, files).load()
 
 
-def decode_part(contents: bytes, file: StoredFile) -> Any:
-    return decode_value(contents, [file])
+def encode_part(expression: Expression, file: StoredFile) -> tuple[bytes, bytes]:
+    """Its structure and its arguments."""
+    stream = io.BytesIO()
+    pickler = StructurePickler(stream, file)
+    pickler.dump(expression)
+    return stream.getvalue(), encode_value(pickler.arguments, [file])
 
 
 def cut_segments(files: Sequence[StoredFile], keeps_order: bool) -> Iterator[list[StoredFile]]:
@@ -123,27 +154,30 @@ def find_only_file(expression: Expression) -> StoredFile:
     return file
 
 
-def convert_to_series(expression: Expression, axis: int, identity: str) -> Series:
+def convert_to_series(expression: Expression, axis: int) -> Series:
     """Flattens a concatenation of series, and of expressions that read one file each."""
     is_joined = isinstance(expression, Concatenation) and expression.axis == axis
-    lengths, files, contents = [], [], []
+    lengths, files, structures, arguments = [], [], [], []
     for operand in expression.operands if is_joined else [expression]:
         if isinstance(operand, Series):
             lengths.append(np.diff(operand.offsets))
             files += operand.files
-            contents += operand.contents
+            structures += operand.structures
+            arguments += operand.arguments
         else:
             lengths.append(np.array([operand.shape[axis]]))
             files.append(find_only_file(operand))
-            contents.append(encode_value(operand, files[-1:]))
+            structure, own_arguments = encode_part(operand, files[-1])
+            structures.append(structure)
+            arguments.append(own_arguments)
     offsets = np.concatenate([[0], *lengths]).cumsum()
-    return Series(expression, axis, offsets, identity, files, contents, decode_part)
+    # Equal structures become one object, which is pickled once.
+    structures = list(map({item: item for item in structures}.__getitem__, structures))
+    return Series(expression, axis, offsets, files, structures, arguments, decode_value)
 
 
 @pause_collector()
-def join_parts(
-    parts: list[Part], combine: Callable[[list[Part]], xr.Dataset], topic: str
-) -> xr.Dataset:
+def join_parts(parts: list[Part], combine: Callable[[list[Part]], xr.Dataset]) -> xr.Dataset:
     """Combines parts that differ along one dimension, if none gets padded or converted."""
     differing_dims = list(find_differing_dims(parts))
     if len(differing_dims) != 1 or any(
@@ -176,7 +210,7 @@ def join_parts(
             is_joined = isinstance(expression, Concatenation)
             if not expressions.issuperset(expression.operands if is_joined else [expression]):
                 raise IrregularFilesError
-            series = convert_to_series(expression, variable.dims.index(dim), f"{topic} {name}")
+            series = convert_to_series(expression, variable.dims.index(dim))
             variable._data = cast(Any, LazyArray(series))
     return combined
 
@@ -213,10 +247,10 @@ def open_series(
             segment = list(itertools.islice(indexed, len(segment)))
             part, *others = map(opener.open_series_part, segment)
             if others:
-                part = Part(part.path, join_parts([part, *others], combine, cache.topic))
+                part = Part(part.path, join_parts([part, *others], combine))
             if all(file.fingerprint == file.version for file in segment):
                 contents = encode_value(part, segment)
                 cache.store_entry(*describe_segment(segment), contents, MAX_SEGMENT_BYTES)
             parts.append(part)
-        return join_parts(parts, combine, cache.topic) if parts[1:] else parts[0].dataset
+        return join_parts(parts, combine) if parts[1:] else parts[0].dataset
     return None

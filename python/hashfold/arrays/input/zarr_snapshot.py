@@ -13,6 +13,7 @@ from hashfold.arrays.expressions.storage import StoredFile, plan_listings
 from hashfold.arrays.input.listing import find_entry, list_files, match_names
 from hashfold.arrays.input.versions import check_version, create_change_error, read_version
 from hashfold.arrays.output.staging import INTERNAL_PREFIXES
+from hashfold.arrays.planning.collector import pause_collector
 from hashfold.errors import InvalidInputError, UnsupportedFormatError
 
 METADATA_NAMES = (".zarray", ".zattrs", ".zgroup", "zarr.json")
@@ -44,10 +45,12 @@ class SnapshotStore(Store):
         """The store's path is empty at the root of an archive."""
         return "/".join(filter(None, [self.path, key]))
 
+    @pause_collector()
     def _list_files(self, prefix: str) -> dict[str, StoredFile]:
         path = self._get_path(prefix)
+        directory = path.lstrip("/")
         return {
-            file.path.lstrip("/").removeprefix(path.lstrip("/")).lstrip("/"): file
+            file.path.lstrip("/").removeprefix(directory).lstrip("/"): file
             for file in list_files(self.file_system, path)
         }
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import itertools
 import json
 import math
 import re
@@ -184,7 +185,11 @@ class ChunkListing:
         pairs = zip(array.shape, self.chunk_shape, strict=True)
         grid = [math.ceil(length / step) for length, step in pairs]
         encode_key = array.metadata.encode_chunk_key
-        self.absent = [item for item in np.ndindex(*grid) if encode_key(item) not in self.files]
+        files = list(map(self.files.get, map(encode_key, itertools.product(*map(range, grid)))))
+        # By the coordinates of each chunk or shard, its file or `None`.
+        self.grid = np.fromiter(files, object, len(files)).reshape(grid)
+        positions = itertools.product(*map(range, grid))
+        self.absent = [item for item, file in zip(positions, files, strict=True) if file is None]
         self.summary = f"{len(self.absent)} of the {math.prod(grid)} chunks of {path} are absent"
         is_interrupted = any(name.endswith(PARTIAL_SUFFIXES) for name in self.files)
         # NetCDF stores every chunk that was written, whatever its values.
@@ -246,7 +251,7 @@ def is_fill_value_impossible(array: Any) -> bool:
 def index_zarr_array(store: SnapshotStore, array: Any) -> StoredArray:
     """Describes a `zarr.Array` of `store`."""
     path, listing = f"{store.path}/{array.path}", ChunkListing(store, array)
-    files, chunk_shape = listing.files, listing.chunk_shape
+    files, chunk_shape = listing.grid, listing.chunk_shape
     if listing.absent and not listing.ambiguity:
         is_missing = listing.has_missing_chunks
         meaning = "missing after an interrupted write" if is_missing else "the fill value"
@@ -254,9 +259,10 @@ def index_zarr_array(store: SnapshotStore, array: Any) -> StoredArray:
         warnings.warn(f"{listing.summary}, and read as {meaning}", stacklevel=2)
 
     def find_file(coordinates: Coordinates) -> StoredFile | None:
-        if (key := array.metadata.encode_chunk_key(coordinates)) not in files:
-            store.check_absence(array.path, key)
-        return files.get(key)
+        file: StoredFile | None = files[coordinates]
+        if file is None:
+            store.check_absence(array.path, array.metadata.encode_chunk_key(coordinates))
+        return file
 
     def find_whole_file(coordinates: Coordinates) -> Chunk | None:
         file = find_file(coordinates)
@@ -299,7 +305,7 @@ def index_zarr_array(store: SnapshotStore, array: Any) -> StoredArray:
     raw_size = math.prod(chunk_shape) * dtype.itemsize
 
     def find_stored_chunk(coordinates: Coordinates) -> Chunk | None:
-        chunk = find_chunk(tuple(coordinates[axis] for axis in inverse_order))
+        chunk = find_chunk(tuple(map(coordinates.__getitem__, inverse_order)))
         # A decoder checks the size of its output, but raw bytes are read without one.
         if chunk is not None and not codecs and chunk.size != raw_size:
             raise InvalidInputError(

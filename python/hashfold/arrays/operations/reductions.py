@@ -27,7 +27,7 @@ from hashfold.arrays.operations.lines import (
     reduce_window,
     select_function,
 )
-from hashfold.arrays.planning.lowering import format_number
+from hashfold.arrays.planning.programs import format_number
 
 # The plotting positions `(alpha, beta)` of NumPy's continuous methods.
 QUANTILE_METHODS = {

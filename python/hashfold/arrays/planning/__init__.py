@@ -1,6 +1,6 @@
-"""Turns expressions into a graph.
+"""Turns expressions into a graph. See `docs/internals/array-planning.md`.
 
-- `planner` adds one step for each block of a reduction, and `recipes` caches their programs;
-- `lowering` writes a step's program for the `kernels` in `procedures/arrays`;
-- `labels` names the steps, and `results` describes the outputs.
+- `planner` runs the native planner, which adds the steps, and collects their results;
+- `descriptions` and `programs` tell it what to compute with the `kernels` in `procedures/arrays`;
+- `results` describes the outputs.
 """

@@ -7,6 +7,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from hashfold import _native
 from hashfold.arrays.expressions.calls import Call
 from hashfold.arrays.expressions.storage import Coordinates
 from hashfold.client import Client
@@ -20,13 +21,6 @@ class CallStep(NamedTuple):
     position: Coordinates
     inputs: list[Node]
 
-    def is_cause(self, reason: str) -> bool:
-        """The cluster names the step that failed first only in its message."""
-        names = (self.name, f"call of {self.name}", f"result of {self.name}")
-        return any(
-            f"step {json.dumps(name, ensure_ascii=False)} failed" in reason for name in names
-        )
-
 
 class FailedCall:
     """One block's call of a function."""
@@ -39,15 +33,15 @@ class FailedCall:
     def load_inputs(self) -> list[NDArray[Any]]:
         """Downloads the call's blocks, and nothing else. The cluster may recompute them."""
         _, call, position, nodes = self._step
-        contents = {node: contents for node, contents in self._graph._blobs.values()}
-        if steps := [node for node in nodes if node not in contents]:
+        contents = {node.name: contents for node, contents in self._graph._blobs.values()}
+        if steps := [node for node in nodes if node.name not in contents]:
             job = self._client.run_graph(self._graph._copy_with_outputs(steps))
-            contents |= {node: job.get_result(node.name).read_bytes() for node in steps}
+            contents |= {node.name: job.get_result(node.name).read_bytes() for node in steps}
             job.release()
         arrays = []
         for node, (_, layout) in zip(nodes, call.inputs, strict=True):
             dtype, shape = layout.get_block_type(position)
-            values = np.frombuffer(contents[node], dtype.newbyteorder("<"), math.prod(shape))
+            values = np.frombuffer(contents[node.name], dtype.newbyteorder("<"), math.prod(shape))
             arrays.append(values.reshape(shape).astype(dtype))
         return arrays
 
@@ -56,3 +50,16 @@ class FailedCall:
         if function is None:
             raise InvalidInputError(f"{self._step.name} runs no Python function; use load_inputs")
         return function(*self.load_inputs())
+
+
+def find_failed_call(
+    reason: str, invocations: _native.Invocations, graph: Graph, client: Client
+) -> FailedCall | None:
+    """The cluster names the step that failed first only in its message, `reason`."""
+    for index in range(len(invocations)):
+        name, call, position, inputs = invocations.describe_invocation(graph._definitions, index)
+        step_names = (name, f"call of {name}", f"result of {name}")
+        if any(f"step {json.dumps(x, ensure_ascii=False)} failed" in reason for x in step_names):
+            step = CallStep(name, call, tuple(position), list(map(graph._get_node, inputs)))
+            return FailedCall(step, graph, client)
+    return None
