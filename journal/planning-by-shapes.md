@@ -25,6 +25,7 @@ The old planner ran beside the new one in the whole Python test suite, and gave 
 | The stage of a repeated operand precedes the repetition | Anomaly, lines for 20,000 chunks | 333,403 | 233,403 |
 | A series has shared structures, instead of cached programs | Second night's mean of 3,000 NetCDF files | 0.071 s | 0.043 s |
 | Maps in pages, names in the value stream, and a grid of a Zarr array's files (measured together) | Anomaly, 200,000 chunks, without opening | 7.2 s | 3.4 s |
+| The lines grow in few steps | Anomaly, 100,000 chunks, peak memory | 222 MB | 181 MB |
 | Size 0 for a chunk that is a whole input | Operations in a job's description | One for each step, of 700 to 900 bytes | One for each shape |
 | Assembling a graph from templates | Anomaly, 2,333,448 lines | 2.3 GB of text, above the limit of a graph file | 0.6 µs and 276 bytes a line |
 
@@ -57,7 +58,7 @@ load of 63. Opening is 19 s of each. A mean of one small file is planned in 0.5 
 
 - **Steps for each chunk.** A quantile has 445 lines for each chunk, a rechunk as many, and a rolling mean 1,236. Nearly all are selections of byte ranges between stages. So 2,000,000 chunks would need 890 million lines
   and 75 GB for a quantile. Only an exchange without a step for each range removes them.
-- **The submitted graph.** The client's peak grows by 276 bytes a line while it assembles the description, and again when it encodes that. A node decodes at most 2 GiB of tables, which is about 20 million lines.
+- **The submitted graph.** The client's peak grows by 250 to 400 bytes a line while it assembles the description, and again when it encodes that. A node decodes at most 2 GiB of tables, which is about 20 million lines.
   The largest graph that was sent had 2,333,448 lines, and one node priced it in 7.6 s. No such job was run.
 - **Files.** Each is a Python object with its path and version, of about 600 bytes, and a line and two names of about 400. A global mean has one step for each file, so it takes far more than 200 bytes a step.
   Before a job, each file's hash is also looked up and its version checked, in Python.

@@ -25,6 +25,8 @@ pub const INTEGER_HOLE: char = '\x01';
 /// Stands for the string whose ID is the value. It must need no escaping.
 pub const STRING_HOLE: char = '\x02';
 
+const MAX_VALUE_BYTES: usize = u64::BITS.div_ceil(7) as usize;
+
 #[derive(Clone, Copy)]
 struct Line {
     template: StringId,
@@ -43,6 +45,15 @@ pub struct Definitions {
     name_counts: PagedMap<(u8, bool, u32)>,
 }
 
+/// Makes room for `count` more items. An allocator keeps the memory of a smaller vector that has
+/// moved, which doubled the size of a graph, so this grows in few steps until it is large.
+fn reserve_items<T>(items: &mut Vec<T>, count: usize) {
+    const MAX_STEP_BYTES: usize = 64 << 20;
+    if items.capacity() - items.len() < count {
+        items.reserve(count.max((32 * items.len()).min(MAX_STEP_BYTES / size_of::<T>())));
+    }
+}
+
 fn read_value(bytes: &mut &[u8]) -> u64 {
     let length = 1 + bytes.iter().take_while(|byte| **byte >= 0x80).count();
     let digits = bytes.split_off(..length).expect("every hole has a value");
@@ -56,8 +67,10 @@ impl Definitions {
         template: StringId,
         values: impl IntoIterator<Item = u64>,
     ) -> LineIndex {
+        reserve_items(&mut self.lines, 1);
         self.lines.push(Line { template, is_output: false, value_offset: self.values.len() });
         for mut value in name.encode_values().into_iter().chain(values) {
+            reserve_items(&mut self.values, MAX_VALUE_BYTES);
             while value >= 0x80 {
                 self.values.push(value as u8 | 0x80);
                 value >>= 7;
