@@ -6,7 +6,8 @@ use hashfold_model::Stripe;
 const LINK_BYTES_PER_SECOND: u32 = 20 << 20;
 const SLOW_LINK_BYTES_PER_SECOND: u32 = 256 << 10;
 const STRIPED_BLOB_BYTES: usize = 48 << 20;
-const REPLICATED_BLOB_BYTES: usize = 8 << 20;
+/// The slow link carries it before a call times out.
+const REPLICATED_BLOB_BYTES: usize = 3 << 20;
 
 /// With the default policy.
 fn start_limited_cluster(node_count: u32, bytes_per_second: u32) -> TestCluster {
