@@ -60,7 +60,8 @@ The other runs had 26 nodes in their own network namespaces, with `tbf` in both 
 on a connection, so they resemble the machines only roughly.
 
 The share of bypassed holders was too high, since each needs a handoff. Afterwards, a node needed reports from two senders before others bypass it, and a late answer no longer
-bypassed the holder of a replica. That was not measured. Neither were the omitted read barrier, the deferred handoffs and the benchmark's overlapped generation.
+bypassed the holder of a replica. With uneven links, blobs of 2 MB then took 19 and 26 s, and sent 3.40 bytes for a byte. 11% bypassed a holder, and 12% replaced one. With equal links of 12 MB/s,
+those shares were 0.2% and 3%, at 3.12 bytes. The ratio with one slow holder among 20 was then 1.34. The deferred handoffs and the benchmark's overlapped generation were not timed.
 
 ## Wrong guesses
 
@@ -75,4 +76,7 @@ bypassed the holder of a replica. That was not measured. Neither were the omitte
 - A machine's own client sends 3.2 GB, which takes 27 s on the slowest link. A home must also receive its inputs, or the job fetches them. Only a placement that knows
   the links' rates can give a slow machine fewer homes.
 - The thresholds let a node be two to three times slower before anything is moved, and the slowest machine is 2.5 times slower. They have not been tuned on machines.
+- A request ends with two read barriers, and the second seems redundant while the view stays the same. Commit 1c441edf omitted it, passed 400 seeds, and was reverted without a timing.
+  `the_packs_of_a_finished_job_survive_any_minority_after_removals` failed with it in 5 of 8 timings, and in none without. All three nodes had drained, but the test watches the voters on
+  one of them, which probably left first and so never saw the last removal.
 - Cells are still copied once for serialization and once for alignment, about 0.2 s of CPU time for a GB.

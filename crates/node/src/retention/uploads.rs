@@ -43,15 +43,6 @@ impl Uploader {
     }
 }
 
-/// When an upload began.
-#[derive(Clone, Copy)]
-struct UploadStart {
-    time: Instant,
-    /// `None` unless a read barrier follows each of the upload's writes of records. Such a barrier
-    /// follows the grant's becoming visible, unless the view has changed.
-    view_version: Option<u64>,
-}
-
 pub(super) fn is_tree(object: &GrantedObject) -> bool {
     object.get_location().handle.kind == Kind::Tree
 }
@@ -80,7 +71,7 @@ impl Retention {
         let (trees, blobs): (Vec<_>, Vec<_>) =
             objects.into_iter().partition(|(object, _)| object.handle().kind == Kind::Tree);
         if !blobs.is_empty() {
-            let start = self.start_upload();
+            let started_at = Instant::now();
             let handles: Vec<Handle> = blobs.iter().map(|(blob, _)| blob.handle()).collect();
             let guard = self.create_blob_guard(uploader, handles.iter().map(|h| h.hash)).await?;
             let modules = blobs.iter().filter(|(blob, _)| blob.bytes().starts_with(MODULE_HEADER));
@@ -101,7 +92,7 @@ impl Retention {
             for (module, position) in modules {
                 self.worker.start_precompilation(tenant, module, position);
             }
-            self.confirm_upload(uploader, guard, &handles, start).await?;
+            self.confirm_upload(uploader, guard, &handles, started_at).await?;
         }
         if trees.is_empty() { Ok(()) } else { self.upload_trees(uploader, trees).await }
     }
@@ -115,7 +106,7 @@ impl Retention {
         body: impl Stream<Item = std::io::Result<Bytes>> + Send,
     ) -> Result<Handle, StoreError> {
         let uploader @ Uploader { tenant, .. } = uploader.into();
-        let (expected, start) = (expected.into(), self.start_upload());
+        let (expected, started_at) = (expected.into(), Instant::now());
         let guard = self.create_blob_guard(uploader, expected.hash).await?;
         // Without a hash no tombstone can be read yet, so any after `client_epoch` must revoke it.
         let unchecked_epoch =
@@ -131,7 +122,7 @@ impl Retention {
         if header == MODULE_HEADER {
             self.worker.start_precompilation(tenant, handle, position);
         }
-        self.confirm_upload(uploader, guard, &[handle], start).await.map(|()| handle)
+        self.confirm_upload(uploader, guard, &[handle], started_at).await.map(|()| handle)
     }
 
     /// Like [`Self::upload_stream`], for a blob whose bytes the cluster has at `location`.
@@ -140,18 +131,13 @@ impl Retention {
         uploader: Uploader,
         location: Location,
     ) -> Result<Handle, StoreError> {
-        let (handle, start) =
-            (location.handle, UploadStart { time: Instant::now(), view_version: None });
+        let (handle, started_at) = (location.handle, Instant::now());
         let guard = self.create_upload_guard(uploader, [handle.hash]).await?;
         let grant = self.create_grant_selector(uploader, guard.epoch)(Some(handle.hash));
         for result in self.replication.persist_objects(grant, vec![location]).await {
             result.map_err(convert_error)?;
         }
-        self.confirm_upload(uploader, guard, &[handle], start).await.map(|()| handle)
-    }
-
-    fn start_upload(&self) -> UploadStart {
-        UploadStart { time: Instant::now(), view_version: Some(self.get_view().version()) }
+        self.confirm_upload(uploader, guard, &[handle], started_at).await.map(|()| handle)
     }
 
     /// Returns a function from a blob's hash, if that is known, to its grant. An input may replace an
@@ -229,9 +215,9 @@ impl Retention {
         uploader: Uploader,
         guard: RemovalGuard,
         blobs: &[Handle],
-        start: UploadStart,
+        started_at: Instant,
     ) -> Result<(), StoreError> {
-        let renewal = self.renew_announced_blobs(uploader, guard, blobs, start);
+        let renewal = self.renew_announced_blobs(uploader, guard, blobs, started_at);
         let logging = self.log_blob_grants(uploader, guard, blobs);
         let (renewal, logging) = tokio::join!(biased; renewal, logging);
         renewal.and(logging)
@@ -289,13 +275,11 @@ impl Retention {
         uploader: Uploader,
         mut guard: RemovalGuard,
         blobs: &[Handle],
-        start: UploadStart,
+        started_at: Instant,
     ) -> Result<(), StoreError> {
         let mut blobs = blobs.to_vec();
-        for attempt in 0..MAX_ATTEMPT_COUNT {
-            if attempt > 0 || start.view_version != Some(self.get_view().version()) {
-                self.control.wait_for_deferred_barrier(start.time).await.map_err(convert_error)?;
-            }
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            self.control.wait_for_deferred_barrier(started_at).await.map_err(convert_error)?;
             let hashes: Vec<Hash> = blobs.iter().map(|blob| blob.hash).collect();
             let RemovalCheck { announced_hashes, next_guard, .. } =
                 self.check_removals(guard, &hashes).await.map_err(convert_error)?;
