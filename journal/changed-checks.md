@@ -102,4 +102,4 @@ weaker replacements above have their scripts' sizes again. All others were as st
 | check | change |
 | --- | --- |
 | `monitor_nodes` in the simulation | It excused the doubt of a healthy executor after 15 s of an open arbitration. It allows none again, as at `84dff27`. |
-| `no-handover.patch` | It refused every request for steps. It drops only the advertisements again, as at `84dff27`, and passes retractions and subscriptions on. |
+| `no-handover.patch` | It refused every request for steps. It drops only the advertisements again, as at `84dff27`, and passes retractions and subscriptions on. In seeds 0 to 79, it causes 18 violations of `IdleSlots`, against none without it. |

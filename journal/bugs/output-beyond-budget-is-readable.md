@@ -44,4 +44,5 @@ The removal finds the outputs by their records. Only the coordinator records a s
 settled. So a job with a budget now grants an output only after that record is acknowledged, which can add one round of syncs to its end. If the records are
 unreachable, the job still ends, and the sweep removes the outputs.
 
-The test is `outputs_that_a_crashed_coordinator_granted_are_readable_only_if_the_job_returns_them`.
+The test is `outputs_that_a_crashed_coordinator_granted_are_readable_only_if_the_job_returns_them`. It fails without the removal. It passes without
+the wait for the record, which was added by reading.
