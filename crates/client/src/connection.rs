@@ -50,7 +50,12 @@ impl Endpoint {
             let message = format!("endpoint {url:?} is not a URL such as https://HOST:PORT");
             return Err(ClientError::InvalidInput(message));
         }
-        Ok(Arc::new(Self { url: url.into(), failed_at: None.into(), lagging_until: None.into(), probed_at: None.into() }))
+        Ok(Arc::new(Self {
+            url: url.into(),
+            failed_at: None.into(),
+            lagging_until: None.into(),
+            probed_at: None.into(),
+        }))
     }
 
     pub fn url(&self) -> &str {
@@ -109,7 +114,13 @@ pub(crate) struct Request {
 
 impl Request {
     pub fn new_json(method: Method, path: impl Into<String>) -> Self {
-        Self { method, path: path.into(), body: Bytes::new(), is_binary: false, is_reroutable: false }
+        Self {
+            method,
+            path: path.into(),
+            body: Bytes::new(),
+            is_binary: false,
+            is_reroutable: false,
+        }
     }
 
     pub fn new_binary(method: Method, path: impl Into<String>, body: Bytes) -> Self {
@@ -220,9 +231,8 @@ impl Connection {
         if request.is_reroutable {
             builder = builder.header(binary::REROUTABLE_HEADER, "true");
         }
-        let request = builder
-            .body(body)
-            .map_err(|error| ClientError::InvalidInput(error.to_string()))?;
+        let request =
+            builder.body(body).map_err(|error| ClientError::InvalidInput(error.to_string()))?;
         let response = self.http.request(request).await.map_err(AttemptError::from_cause)?;
         self.may_have_running_node.store(true, Relaxed);
         if response.status().is_success() { Ok(response) } else { Err(read_error(response).await) }

@@ -79,7 +79,8 @@ async fn put_blob(
     let (uploader, expected) =
         (create_uploader(tenant, input, epoch), ExpectedBlob { hash, size_bytes: size });
     let received_bytes = AtomicU64::new(0);
-    let chunks = chunks.inspect_ok(|chunk| _ = received_bytes.fetch_add(chunk.len() as u64, Relaxed));
+    let chunks =
+        chunks.inspect_ok(|chunk| _ = received_bytes.fetch_add(chunk.len() as u64, Relaxed));
     // A node that gets many uploads at once finds only later that it lags.
     let watch_lag = async {
         let is_reroutable = headers.contains_key(binary::REROUTABLE_HEADER);
@@ -157,7 +158,8 @@ async fn upload_objects(
 impl GatewayState {
     fn refuse_if_lagging(&self, headers: &HeaderMap) -> Result<()> {
         if headers.contains_key(binary::REROUTABLE_HEADER) && self.node.replication().is_lagging() {
-            let message = "the node stores uploads far more slowly than its peers; use another node";
+            let message =
+                "the node stores uploads far more slowly than its peers; use another node";
             return Err(ApiError::new(ErrorCode::Overloaded, message));
         }
         Ok(())

@@ -157,7 +157,13 @@ impl Fanout {
             Some(target.node)
         })?;
         self.get_meters().start_call(node);
-        let mut guard = CallGuard { fanout: self, index, node, started_at: Instant::now(), acknowledged_bytes: 0 };
+        let mut guard = CallGuard {
+            fanout: self,
+            index,
+            node,
+            started_at: Instant::now(),
+            acknowledged_bytes: 0,
+        };
         let wait_until_inactive = async {
             while self.update_status(index, size_bytes) == Status::Active {
                 sleep(CHECK_INTERVAL).await;

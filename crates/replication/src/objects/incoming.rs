@@ -77,12 +77,7 @@ impl IncomingUploads {
 impl crate::Replication {
     /// Whether another node would probably store a client's upload much sooner than this one.
     pub fn is_lagging(&self) -> bool {
-<<<<<<< HEAD
         self.state.incoming_uploads.peer_meters.is_lagging_sender(self.state.local_index)
-=======
-        let state = &self.state;
-        state.is_lagging() || state.incoming_uploads.peer_meters.is_lagging_sender(state.local_index)
->>>>>>> parent of 1c441edf (Omit an upload's second read barrier)
     }
 }
 

@@ -83,7 +83,6 @@ impl PeerMeters {
         let (mut meters, updated_at) = (self.meters.lock(), Instant::now());
         let totals = PeerTotals::default();
         let meter = meters.entry(node);
-<<<<<<< HEAD
         let meter = meter.or_insert(PeerMeter {
             totals,
             pending_count: 0,
@@ -91,9 +90,6 @@ impl PeerMeters {
             latency: None,
             recent_bytes: None,
         });
-=======
-        let meter = meter.or_insert(PeerMeter { totals, pending_count: 0, updated_at, latency: None });
->>>>>>> parent of 1c441edf (Omit an upload's second read barrier)
         if meter.pending_count == 0 {
             meter.updated_at = updated_at;
         }
@@ -123,7 +119,6 @@ impl PeerMeters {
             return speed;
         }
         let meters = self.meters.lock();
-<<<<<<< HEAD
         let peers = meters.iter().filter(|(node, _)| **node != local_index).map(|(_, meter)| meter);
         let find_latency = |meter: &PeerMeter| {
             find_recent_value(meter.latency, SAMPLE_LIFETIME).max(meter.measure_silence())
@@ -133,12 +128,6 @@ impl PeerMeters {
             recent_bytes: peers.map(|meter| decay_bytes(meter.recent_bytes)).sum(),
         };
         cached.insert((speed, Instant::now())).0
-=======
-        let peers = meters.iter().filter(|(node, _)| **node != local_index);
-        let latencies = peers
-            .filter_map(|(_, meter)| find_recent_latency(meter.latency).max(meter.measure_silence()));
-        cached.insert((compute_median(latencies).unwrap_or_default(), Instant::now())).0
->>>>>>> parent of 1c441edf (Omit an upload's second read barrier)
     }
 
     pub fn record_sender_speed(&self, sender: NodeIndex, speed: SendingSpeed) {

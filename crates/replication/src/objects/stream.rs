@@ -128,7 +128,6 @@ impl<'a> ReplicaSender<'a> {
         let sender_speed = state.get_sending_speed();
         for (chain_index, chain) in self.chains.iter().enumerate() {
             let (head, successors, bytes) = (chain[0], chain[1..].into(), bytes.clone());
-<<<<<<< HEAD
             let request = WriteUploadChunk {
                 upload,
                 tenant,
@@ -138,10 +137,6 @@ impl<'a> ReplicaSender<'a> {
                 index,
                 bytes,
             };
-=======
-            let request =
-                WriteUploadChunk { upload, tenant, successors, sole_reader, sender_latency, index, bytes };
->>>>>>> parent of 1c441edf (Omit an upload's second read barrier)
             calls.push(self.fanout.call_target(chain_index, size_bytes, async move {
                 // A call to this node would copy the chunk.
                 if head == state.local_index {
