@@ -93,25 +93,4 @@ first one too, which is also the first that an expiry rule removes. Other missin
 - The simulation and the history check do not cover backups. The crate uses the clock and random numbers directly.
 - A backup is never pruned or compacted, and has no metric.
 
-## The resulting design in detail
-
-### How it works
-
-The code is in `crates/backup`. One node, the *driver*, runs a *round* every 2 s, and at once if a request waits.
-
-1. It takes the control state, and the changed rows of the control table, as of one log entry.
-2. It reads each node's new records. A node scans its tables once after a restart or a change of the driver, and afterwards keeps a *feed*
-   of its writes in memory. The nodes that answer must include a replica of every record, by the rule of a [search](../docs/replication.md#reads).
-3. The holders upload the objects that the bucket lacks, small ones in batches, and large ones in parts of 8 MiB. A stripe is stored as its blob.
-4. If all that succeeded and something has changed, it creates the next *manifest* with `If-None-Match: *`.
-
-Only what a manifest reaches counts, so a backup is complete at any moment, as of its last round. Each manifest has the hash of its
-predecessor and the ID of its cluster. A take-over appends one with the new ID, after which the old cluster can append none.
-A cluster without a backup has no feed, and sends no message for it.
-
-[The journal](continuous-backup.md) has the measurements.
-
-### Limits
-
-- A new driver reads all manifests and all nodes' records, which takes longer as the backup grows, but uploads only what is new. It
-  keeps a temporary table with about 40 bytes for each object and each version of a record. A restore keeps all records on the first seed.
+[Format 2](backup-format-2.md) has since added pruning, checkpoints and metrics. [The current design](../docs/internals/backups.md) is in the manual.

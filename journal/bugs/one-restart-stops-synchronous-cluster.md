@@ -23,12 +23,12 @@ Every 32 rounds, the writer also saves the last sequence number as a hint. A suc
 
 Two further requests in 32 rounds, and up to 24 MiB of memory. A successor no longer notices a missing manifest inside a block; a restore does.
 
-## What is still open
+## Later changes
 
-A successor still loads all keys, and scans all records. To continue its predecessor's feeds instead, each manifest would need every node's cursor, the nodes would have to keep
-their feeds from the last manifest on, and the list of lost objects would have to be saved. That was not built.
+A successor still loaded all keys, and scanned all records. The restart of any other node, and any tenant's large upload, withheld all results too, because a round waited for
+every scan and every upload. [Format 2](../backup-format-2.md) replaced the summaries with checkpoints. A successor now resumes its predecessor's feeds, and a round waits only for what a result needs.
 
 ## Test
 
 `a_synchronous_cluster_with_an_old_backup_returns_results_after_its_driver_stops` in `crates/hashfold/tests/membership/backups.rs` has the 1,500 manifests and the latency.
-`a_restarted_driver_reads_few_manifests_and_uploads_no_object_again` checks the summaries, and `the_successor_of_a_driver_reads_only_new_records` is the expected failure.
+The later changes have `the_successor_of_a_driver_reads_only_new_records`, `rounds_do_not_wait_for_the_scan_of_a_restarted_node` and `an_upload_withholds_only_the_results_of_its_own_tenant`.

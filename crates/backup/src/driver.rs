@@ -2,55 +2,116 @@
 //!
 //! Two nodes may both be the driver for a moment. Only one of them can create the next manifest.
 
-use crate::session::Session;
-use crate::{Backup, BackupError, Result};
+use crate::prune::PruneSlot;
+use crate::retry::{MIN_RETRY_INTERVAL, compute_retry_interval};
+use crate::session::run_session;
+use crate::{Backup, BackupError, Result, read_clock_ms};
 use bytes::Bytes;
 use hashfold_control::HistoryPoint;
-use hashfold_model::{ClusterView, NodeIndex};
+use hashfold_model::{ClusterView, NodeIndex, TenantId};
+use hashfold_replication::Grant;
 use hashfold_transport::{Lane, Rpc, watch};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::{convert::Infallible, sync::Arc, time::Duration};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
-/// The pause between two rounds while no request waits.
-const ROUND_INTERVAL: Duration = Duration::from_secs(2);
-const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(50);
-const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(5);
-/// How long a request waits for a round.
-const WAIT_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a request waits for a round or a prune.
+pub const WAIT_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct BackupProgress {
     /// The destination that the other fields describe.
-    destination: Bytes,
-    /// The last ticket that was taken before the last complete round.
-    ticket: u64,
-    log_point: HistoryPoint,
+    pub(crate) destination: Bytes,
+    /// The last ticket that was taken before the last round whose objects are all saved.
+    pub(crate) ticket: u64,
+    /// The bucket has the log through this entry.
+    pub(crate) log_point: HistoryPoint,
+    /// The tenants whose objects it has only through an earlier entry.
+    pub(crate) delayed_tenants: BTreeMap<TenantId, HistoryPoint>,
     /// The bucket has everything that was confirmed before this time.
     pub complete_through_ms: Option<u64>,
     pub lost_object_count: u64,
-    /// The last failure since the last complete round.
-    pub error: Option<String>,
+    /// The last failure since the last saved round.
+    pub error: Option<BackupError>,
+}
+
+/// All values are 0 on the nodes that do not write the backup, apart from `error_count`.
+#[derive(Default)]
+pub struct DriverMetrics {
+    pub is_driver: bool,
+    /// The age of the oldest change that the bucket may lack. Before the first complete round, the time
+    /// for which this node has been the driver.
+    pub lag: Duration,
+    pub pending_object_count: u64,
+    pub lost_object_count: u64,
+    pub has_error: bool,
+    /// The failed requests and rounds since the node's start.
+    pub error_count: u64,
+}
+
+/// What a response with results needs in the bucket: the log through `log_index`, and the objects that
+/// `tenants` had then.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ResultNeeds {
+    log_index: u64,
+    tenants: Vec<TenantId>,
 }
 
 #[derive(Default)]
 pub struct DriverState {
-    progress: watch::Sender<BackupProgress>,
+    pub progress: watch::Sender<BackupProgress>,
+    /// The requests that wait for results, by their tickets.
+    pub waiters: watch::Sender<BTreeMap<u64, ResultNeeds>>,
+    pub round_request: Notify,
+    pub prune_slot: watch::Sender<PruneSlot>,
+    pub pending_object_count: AtomicU64,
+    error_count: AtomicU64,
+    selected_at_ms: AtomicU64,
     last_ticket: AtomicU64,
     needs_manifest_check: AtomicBool,
-    round_request: Notify,
-    /// On any node: a destination, and a log entry that it is known to have.
-    saved_log_point: Mutex<(Bytes, HistoryPoint)>,
+    /// On any node: the last progress that has released one of its responses.
+    known_progress: Mutex<Arc<BackupProgress>>,
 }
 
-/// Waits for the entry `log_index`, or else for a round that begins after the request's arrival.
-#[derive(Serialize, Deserialize)]
+impl DriverState {
+    fn take_ticket(&self) -> u64 {
+        self.last_ticket.fetch_add(1, SeqCst) + 1
+    }
+
+    /// The last ticket, and whether the round must check the manifests first.
+    pub fn begin_round(&self) -> (u64, bool) {
+        (self.last_ticket.load(SeqCst), self.needs_manifest_check.swap(false, SeqCst))
+    }
+
+    /// Returns when a round that began after the call is saved with all its objects.
+    pub async fn wait_for_complete_round(&self) {
+        let (ticket, mut progress) = (self.take_ticket(), self.progress.subscribe());
+        self.round_request.notify_one();
+        drop(progress.wait_for(|progress| progress.ticket >= ticket).await);
+    }
+}
+
+/// Removes a ticket from [`DriverState::waiters`].
+struct WaiterGuard<'a>(&'a DriverState, u64);
+
+impl Drop for WaiterGuard<'_> {
+    fn drop(&mut self) {
+        self.0.waiters.send_if_modified(|waiters| {
+            waiters.remove(&self.1);
+            false
+        });
+    }
+}
+
+/// Waits for `needs`, or else for a complete round that begins after the request's arrival.
+#[derive(Clone, Serialize, Deserialize)]
 pub struct WaitForRound {
     destination: Bytes,
-    log_index: Option<u64>,
+    needs: Option<ResultNeeds>,
 }
 
 impl Rpc for WaitForRound {
@@ -63,19 +124,19 @@ impl Rpc for WaitForRound {
 pub async fn handle_wait(
     backup: Arc<Backup>,
     _sender: NodeIndex,
-    WaitForRound { destination, log_index }: WaitForRound,
+    WaitForRound { destination, needs }: WaitForRound,
 ) -> (bool, BackupProgress) {
     let driver = &backup.driver;
-    driver.needs_manifest_check.fetch_or(log_index.is_none(), SeqCst);
-    let ticket = driver.last_ticket.fetch_add(1, SeqCst) + 1;
+    driver.needs_manifest_check.fetch_or(needs.is_none(), SeqCst);
+    let ticket = driver.take_ticket();
     let is_reached = |progress: &BackupProgress| {
         progress.destination == destination
-            && log_index.map_or(progress.ticket >= ticket, |index| {
-                backup.includes_entry(progress.log_point, index)
-            })
+            && needs.as_ref().map_or(progress.ticket >= ticket, |n| backup.meets_needs(progress, n))
     };
     let mut receiver = driver.progress.subscribe();
     if !is_reached(&receiver.borrow()) {
+        let _guard = WaiterGuard(driver, ticket);
+        driver.waiters.send_modify(|waiters| waiters.extend(needs.clone().map(|n| (ticket, n))));
         driver.round_request.notify_one();
         drop(timeout(WAIT_TIMEOUT, receiver.wait_for(is_reached)).await);
     }
@@ -90,18 +151,60 @@ fn select_driver(view: &ClusterView) -> Option<NodeIndex> {
 
 impl Backup {
     pub(crate) fn report_error(&self, error: &BackupError) {
-        let message = Some(error.to_string());
+        self.driver.error_count.fetch_add(1, SeqCst);
         self.driver.progress.send_modify(|progress| {
-            if progress.error != message {
+            if progress.error.as_ref() != Some(error) {
                 tracing::warn!(%error, "the backup is delayed");
-                progress.error = message;
+                progress.error = Some(error.clone());
             }
         });
     }
 
-    /// Whether a backup through `point` has the entry `log_index` of the present log.
-    fn includes_entry(&self, point: HistoryPoint, log_index: u64) -> bool {
-        point.get_index() >= log_index && self.control.has_applied(point)
+    pub fn get_metrics(&self) -> DriverMetrics {
+        let (driver, local_index) = (&self.driver, Some(self.transport.get_local_index()));
+        let (error_count, selected_at_ms) =
+            (driver.error_count.load(SeqCst), driver.selected_at_ms.load(SeqCst));
+        if self.find_destination().is_none()
+            || select_driver(&self.get_view()) != local_index
+            || selected_at_ms == 0
+        {
+            return DriverMetrics { error_count, ..DriverMetrics::default() };
+        }
+        let progress = driver.progress.borrow();
+        let start_ms = progress.complete_through_ms.unwrap_or(selected_at_ms);
+        DriverMetrics {
+            is_driver: true,
+            lag: Duration::from_millis(read_clock_ms().saturating_sub(start_ms)),
+            pending_object_count: driver.pending_object_count.load(SeqCst),
+            lost_object_count: progress.lost_object_count,
+            has_error: progress.error.is_some(),
+            error_count,
+        }
+    }
+
+    fn meets_needs(&self, progress: &BackupProgress, needs: &ResultNeeds) -> bool {
+        let points = needs.tenants.iter().filter_map(|tenant| progress.delayed_tenants.get(tenant));
+        // An unnoticed rollback may have replaced the entries that the bucket has.
+        (points.chain([&progress.log_point]))
+            .all(|point| point.get_index() >= needs.log_index && self.control.has_applied(*point))
+    }
+
+    /// Whether a request waits that `progress` would release.
+    pub(crate) fn releases_waiter(&self, progress: &BackupProgress) -> bool {
+        let (waiters, saved) =
+            (self.driver.waiters.borrow().clone(), self.driver.progress.borrow().clone());
+        waiters.values().any(|n| self.meets_needs(progress, n) && !self.meets_needs(&saved, n))
+    }
+
+    /// Whether a request waits that `progress` would not release, although no upload delays it.
+    pub(crate) fn needs_later_round(
+        &self,
+        progress: &BackupProgress,
+        has_uploads: impl Fn(TenantId) -> bool,
+    ) -> bool {
+        self.driver.waiters.borrow().values().any(|needs| {
+            !self.meets_needs(progress, needs) && !needs.tenants.iter().copied().any(&has_uploads)
+        })
     }
 
     fn find_destination(&self) -> Option<Bytes> {
@@ -131,20 +234,30 @@ impl Backup {
         }
     }
 
-    async fn run_while_selected(&self, destination: &Bytes) -> Infallible {
+    async fn run_while_selected(self: &Arc<Self>, destination: &Bytes) -> Infallible {
         let (mut views, local_index) =
             (self.control.subscribe_view(), Some(self.transport.get_local_index()));
         loop {
             drop(views.wait_for(|view| select_driver(view) == local_index).await);
             let progress = BackupProgress { destination: destination.clone(), ..<_>::default() };
             self.driver.progress.send_replace(progress);
+            self.driver.selected_at_ms.store(read_clock_ms(), SeqCst);
             let wait_for_successor =
                 async { drop(views.wait_for(|view| select_driver(view) != local_index).await) };
             let run_sessions = async {
-                for failure_count in 0.. {
-                    let Err(error) = self.run_session(destination).await;
+                let (mut failure_count, mut is_damaged) = (0u32, false);
+                loop {
+                    self.control.wait_until_ready().await;
+                    let ticket = self.driver.progress.borrow().ticket;
+                    let Err(error) = run_session(self, destination, is_damaged).await;
+                    // No later session may report a damaged backup as current before it finds the damage.
+                    is_damaged |= matches!(error, BackupError::Invalid(_));
                     self.report_error(&error);
+                    if self.driver.progress.borrow().ticket != ticket {
+                        failure_count = 0;
+                    }
                     sleep(compute_retry_interval(failure_count)).await;
+                    failure_count = failure_count.saturating_add(1);
                 }
             };
             tokio::select! {
@@ -155,56 +268,33 @@ impl Backup {
         }
     }
 
-    async fn run_session(&self, destination: &Bytes) -> Result<Infallible> {
-        self.control.wait_until_ready().await;
-        let (mut session, mut failure_count) = (Session::open(self, destination.clone()).await?, 0);
-        loop {
-            let ticket = self.driver.last_ticket.load(SeqCst);
-            if self.driver.needs_manifest_check.swap(false, SeqCst) {
-                session.check_manifests().await?;
+    /// `None` if no driver answers within a few seconds.
+    pub(crate) async fn call_driver<R: Rpc + Clone>(&self, request: R) -> Option<R::Reply> {
+        let deadline = Instant::now() + WAIT_TIMEOUT;
+        while Instant::now() < deadline {
+            if let Some(node) = select_driver(&self.get_view())
+                && let call = self.transport.call(node, request.clone(), 2 * WAIT_TIMEOUT)
+                && let Some(Ok(reply)) = self.control.run_while_up(node, call).await
+            {
+                return Some(reply);
             }
-            match session.run_round().await? {
-                Ok(round) => {
-                    self.driver.progress.send_replace(BackupProgress {
-                        destination: destination.clone(),
-                        ticket,
-                        log_point: round.log_point,
-                        complete_through_ms: Some(round.started_at_ms),
-                        lost_object_count: round.lost_object_count,
-                        error: None,
-                    });
-                    failure_count = 0;
-                    drop(timeout(ROUND_INTERVAL, self.driver.round_request.notified()).await);
-                }
-                Err(error) => {
-                    self.report_error(&error);
-                    sleep(compute_retry_interval(failure_count)).await;
-                    failure_count += 1;
-                }
-            }
+            sleep(MIN_RETRY_INTERVAL).await;
         }
+        None
     }
 
     async fn wait_for_round(
         &self,
         destination: &Bytes,
-        log_index: Option<u64>,
+        needs: Option<ResultNeeds>,
     ) -> (bool, BackupProgress) {
-        let deadline = Instant::now() + WAIT_TIMEOUT;
-        while Instant::now() < deadline {
-            let request = WaitForRound { destination: destination.clone(), log_index };
-            if let Some(node) = select_driver(&self.get_view())
-                && let call = self.transport.call(node, request, 2 * WAIT_TIMEOUT)
-                && let Some(Ok((is_reached, progress))) =
-                    self.control.run_while_up(node, call).await
-                && progress.destination == destination
-            {
-                return (is_reached, progress);
-            }
-            sleep(MIN_RETRY_INTERVAL).await;
-        }
-        let error = Some("the node that writes the backup does not answer".into());
-        (false, BackupProgress { error, ..BackupProgress::default() })
+        let reply =
+            self.call_driver(WaitForRound { destination: destination.clone(), needs }).await;
+        reply.filter(|(_, progress)| progress.destination == destination).unwrap_or_else(|| {
+            let error =
+                BackupError::Unavailable("the node that writes the backup does not answer".into());
+            (false, BackupProgress { error: Some(error), ..BackupProgress::default() })
+        })
     }
 
     /// Whether `destination` has everything that was confirmed before the call. It waits a few seconds
@@ -214,15 +304,15 @@ impl Backup {
         self.control.wait_for_read_barrier().await?;
         if !self.control.get_loss_registry()?.get_unacknowledged_segments().is_empty() {
             let message = "the cluster has lost segments, whose last records the backup may lack";
-            progress.error = Some(message.into());
+            progress.error = Some(BackupError::Unavailable(message.into()));
             return Ok((false, progress));
         }
         Ok((is_complete && progress.lost_object_count == 0, progress))
     }
 
     /// With a synchronous backup, returns once the bucket has each publication and fault that any node
-    /// could read before the call. Otherwise it returns at once.
-    pub async fn wait_for_publications(&self) -> Result<()> {
+    /// could read before the call, and the objects that `tenant` could read then. Otherwise it returns at once.
+    pub async fn wait_for_publications(&self, tenant: TenantId) -> Result<()> {
         let find_destination = || {
             let settings = self.control.get_backup_state().settings.clone()?;
             settings.is_synchronous.then_some(settings.destination)
@@ -233,22 +323,22 @@ impl Backup {
         // The caller may have read another node's reply, or a table that is ahead of the state.
         self.control.wait_for_read_barrier().await?;
         let Some(destination) = find_destination() else { return Ok(()) };
-        let log_index = self.control.get_last_result_index();
-        let (saved_destination, saved_point) = self.driver.saved_log_point.lock().clone();
-        if saved_destination == destination && self.includes_entry(saved_point, log_index) {
+        let mut tenants = vec![tenant, Grant::for_internal_object().tenant];
+        tenants.extend(self.control.get_shares().iterate_received(tenant).map(|share| share.owner));
+        tenants.sort_unstable();
+        tenants.dedup();
+        let needs = ResultNeeds { log_index: self.control.get_last_result_index(), tenants };
+        let known_progress = self.driver.known_progress.lock().clone();
+        if known_progress.destination == destination && self.meets_needs(&known_progress, &needs) {
             return Ok(());
         }
-        let (is_saved, progress) = self.wait_for_round(&destination, Some(log_index)).await;
+        let (is_saved, progress) = self.wait_for_round(&destination, Some(needs)).await;
         if !is_saved {
-            let cause = progress.error.unwrap_or_else(|| "it is uploading".into());
+            let cause = progress.error.map_or("it is uploading".into(), |error| error.to_string());
             let message = format!("the synchronous backup lacks the latest results: {cause}");
             return Err(BackupError::Unavailable(message));
         }
-        *self.driver.saved_log_point.lock() = (destination, progress.log_point);
+        *self.driver.known_progress.lock() = Arc::new(progress);
         Ok(())
     }
-}
-
-pub fn compute_retry_interval(failure_count: u32) -> Duration {
-    MAX_RETRY_INTERVAL.min(MIN_RETRY_INTERVAL * 2u32.pow(failure_count.min(8)))
 }

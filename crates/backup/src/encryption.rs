@@ -4,14 +4,17 @@
 //! repeated write has the same bytes.
 
 use bytes::Bytes;
+use hashfold_model::{CHUNK_BYTES, Hash};
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 
 const SALT_BYTES: usize = 32;
+const ENCRYPTED_CHUNK_BYTES: usize = CHUNK_BYTES as usize + ring::aead::MAX_TAG_LEN + SALT_BYTES;
 
 #[derive(Clone)]
 pub struct BackupKey {
     salt_key: [u8; 32],
     encryption_key: [u8; 32],
+    name_key: [u8; 32],
 }
 
 fn hash_with_name(key: &[u8; 32], name: &str, bytes: &[u8]) -> [u8; 32] {
@@ -25,7 +28,30 @@ impl BackupKey {
         Self {
             salt_key: blake3::derive_key("hashfold backup salt 1", secret),
             encryption_key: blake3::derive_key("hashfold backup encryption 1", secret),
+            name_key: blake3::derive_key("hashfold backup name 1", secret),
         }
+    }
+
+    /// The ID of a large blob's files. It does not reveal whether the bucket has a known blob.
+    pub(crate) fn derive_blob_id(&self, hash: Hash) -> u128 {
+        let mut id = [0; 16];
+        blake3::Hasher::new_keyed(&self.name_key).update(&hash.0).finalize_xof().fill(&mut id);
+        u128::from_le_bytes(id)
+    }
+
+    /// Encrypts each chunk separately, so that its offset in the file follows from its index.
+    pub(crate) fn encrypt_chunks(&self, name: &str, plaintext: &[u8]) -> Bytes {
+        let chunks = plaintext.chunks(CHUNK_BYTES as usize).enumerate();
+        let chunks = chunks.map(|(index, chunk)| self.encrypt(&format!("{name}#{index}"), chunk));
+        Vec::from_iter(chunks).concat().into()
+    }
+
+    /// `None` as for [`Self::decrypt`]. It does not notice missing chunks at the end.
+    pub(crate) fn decrypt_chunks(&self, name: &str, bytes: &[u8]) -> Option<Bytes> {
+        let chunks = bytes.chunks(ENCRYPTED_CHUNK_BYTES).enumerate();
+        let chunks =
+            chunks.map(|(index, chunk)| self.decrypt(&format!("{name}#{index}"), chunk.to_vec()));
+        Some(chunks.collect::<Option<Vec<_>>>()?.concat().into())
     }
 
     fn derive_file_key(&self, name: &str, salt: &[u8]) -> (LessSafeKey, Nonce) {

@@ -1,26 +1,34 @@
 //! Continuous backup to a bucket, and its restore into a new cluster. `docs/backups.md` describes both.
 //!
 //! - `format` and `repository` define the files in the bucket, which `encryption` protects.
-//! - `driver` selects one node, whose `session` appends a manifest after each complete round.
+//! - `chain` reads the manifests through checkpoints, and `state` saves the control state as a delta.
+//! - `driver` selects one node, whose `session` appends manifests through its `writer`.
 //! - `relay` lets the driver reach the bucket through another node.
 //! - `collector` reads the records of all nodes, and `segments` moves the objects' bytes.
+//! - `prune` replaces old manifests with a base, and deletes the files that nothing needs.
 //! - `restore` founds a cluster from the manifests, and loads it.
 
+mod chain;
 mod collector;
 mod driver;
 mod encryption;
 mod format;
+mod prune;
 mod relay;
 mod repository;
 mod restore;
+mod retry;
 mod scratch;
 mod segments;
 mod session;
+mod state;
+mod writer;
 
-pub use driver::BackupProgress;
+pub use driver::{BackupProgress, DriverMetrics};
 pub use encryption::BackupKey;
-pub use repository::{Bucket, BucketProvider};
-pub use restore::Restore;
+pub use prune::{PruneRequest, PruneStatus};
+pub use repository::{Bucket, BucketProvider, ListingPage, ListingRequest};
+pub use restore::{Restore, RestoreMode};
 pub use scratch::remove_scratch_tables;
 
 use bytes::Bytes;
@@ -31,6 +39,7 @@ use hashfold_transport::{Tasks, Transport};
 use repository::Repository;
 use serde::{Deserialize, Serialize};
 use std::sync::{Arc, atomic::AtomicU32};
+use std::time::{Duration, UNIX_EPOCH};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum BackupError {
@@ -62,6 +71,10 @@ impl From<Unavailable> for BackupError {
     }
 }
 
+fn read_clock_ms() -> u64 {
+    UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+}
+
 /// What a node needs to use buckets, also before it has started.
 #[derive(Clone)]
 pub struct BackupOptions {
@@ -88,7 +101,12 @@ impl BackupOptions {
 
     fn open_repository(&self, destination: &[u8]) -> Result<Repository> {
         let bucket = self.provider.open_bucket(&self.decrypt_destination(destination)?)?;
-        Ok(Repository { bucket, key: self.key.clone(), tasks: self.tasks.clone() })
+        Ok(Repository {
+            bucket,
+            key: self.key.clone(),
+            tasks: self.tasks.clone(),
+            retry_timeout: Duration::ZERO,
+        })
     }
 }
 
@@ -99,7 +117,7 @@ pub struct Backup {
     replication: Replication,
     transport: Transport,
     driver: driver::DriverState,
-    transfer_permits: tokio::sync::Semaphore,
+    transfer_permits: segments::TransferPermits,
     /// The node that sends the driver's requests to the bucket.
     relay_node: Arc<AtomicU32>,
 }
@@ -117,7 +135,7 @@ impl Backup {
         replication: Replication,
         transport: Transport,
     ) -> Arc<Self> {
-        let transfer_permits = tokio::sync::Semaphore::new(segments::NODE_TRANSFER_COUNT);
+        let transfer_permits = segments::TransferPermits::default();
         let driver = driver::DriverState::default();
         let relay_node = Arc::new(transport.get_local_index().into());
         let backup = Arc::new(Self {
@@ -131,6 +149,7 @@ impl Backup {
         });
         backup.transport.register_weakly(&backup, collector::handle_export);
         backup.transport.register_weakly(&backup, driver::handle_wait);
+        backup.transport.register_weakly(&backup, prune::handle_prune);
         backup.transport.register_weakly(&backup, relay::handle_request);
         backup.transport.register_weakly(&backup, segments::handle_upload);
         backup.transport.register_weakly(&backup, segments::handle_restore);
@@ -141,8 +160,7 @@ impl Backup {
     /// Fails unless the server enforces conditional writes, and no other cluster has written there.
     pub async fn check_destination(&self, destination: &[u8]) -> Result<()> {
         let repository = self.options.open_repository(destination)?;
-        let manifest_count = repository.count_manifests().await?;
-        repository.check_writer(manifest_count, self.control.get_cluster_id()).await?;
+        repository.read_own_head(self.control.get_cluster_id()).await?;
         repository.check_conditional_writes().await
     }
 

@@ -1,7 +1,7 @@
 //! Sends the driver's requests to the bucket from another node after each failure, since the driver may
 //! be the only node that cannot reach the bucket.
 
-use crate::repository::Repository;
+use crate::repository::{ListingPage, ListingRequest, Repository};
 use crate::segments::flatten_reply;
 use crate::{Backup, BackupError, BackupOptions, Bucket, Result, define_rpc};
 use bytes::Bytes;
@@ -21,7 +21,8 @@ enum Operation {
     Put(Bytes),
     Create(Bytes),
     Read,
-    List { start_after: String },
+    Delete,
+    List(ListingRequest),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -37,7 +38,7 @@ define_rpc!(BucketRequest, 604, Result<BucketReply>);
 pub struct BucketReply {
     is_created: bool,
     bytes: Option<Bytes>,
-    names: Vec<String>,
+    listing: ListingPage,
 }
 
 async fn execute_request(options: &BackupOptions, request: BucketRequest) -> Result<BucketReply> {
@@ -47,9 +48,8 @@ async fn execute_request(options: &BackupOptions, request: BucketRequest) -> Res
         Operation::Put(bytes) => bucket.put_file(name, bytes).await?,
         Operation::Create(bytes) => reply.is_created = bucket.create_file(name, bytes).await?,
         Operation::Read => reply.bytes = bucket.read_file(name).await?.map(Bytes::from),
-        Operation::List { start_after } => {
-            reply.names = bucket.list_files(name, &start_after).await?
-        }
+        Operation::Delete => bucket.delete_file(name).await?,
+        Operation::List(listing) => reply.listing = bucket.list_files(listing).await?,
     }
     Ok(reply)
 }
@@ -74,7 +74,8 @@ struct RelayedBucket {
 
 impl RelayedBucket {
     async fn send_request(&self, name: &str, operation: Operation) -> Result<BucketReply> {
-        let node = self.relay_node.load(SeqCst);
+        let (node, is_deletion) =
+            (self.relay_node.load(SeqCst), matches!(operation, Operation::Delete));
         let request =
             BucketRequest { destination: self.destination.clone(), name: name.into(), operation };
         let result = match node == self.transport.get_local_index() {
@@ -84,8 +85,12 @@ impl RelayedBucket {
                 flatten_reply(node, self.control.run_while_up(node, call).await)
             }
         };
-        // Every failure is retried, since the next node may have other settings or another route.
+        // The next node may have other settings or another route. But a deletion follows a listing
+        // that has succeeded, so its refusal is final.
         result.map_err(|error| {
+            if is_deletion && matches!(error, BackupError::Invalid(_)) {
+                return error;
+            }
             let view = self.control.subscribe_view().borrow().clone();
             let up_nodes = view.members().iter().filter(|member| member.is_up).map(|m| m.index);
             let next_node = up_nodes.min_by_key(|other| other.wrapping_sub(node).wrapping_sub(1));
@@ -112,13 +117,12 @@ impl Bucket for RelayedBucket {
         self.send_request(name, Operation::Read).map_ok(|reply| reply.bytes.map(Vec::from)).boxed()
     }
 
-    fn list_files<'a>(
-        &'a self,
-        directory: &'a str,
-        start_after: &'a str,
-    ) -> BoxFuture<'a, Result<Vec<String>>> {
-        let operation = Operation::List { start_after: start_after.into() };
-        self.send_request(directory, operation).map_ok(|reply| reply.names).boxed()
+    fn delete_file<'a>(&'a self, name: &'a str) -> BoxFuture<'a, Result<()>> {
+        self.send_request(name, Operation::Delete).map_ok(drop).boxed()
+    }
+
+    fn list_files(&self, request: ListingRequest) -> BoxFuture<'_, Result<ListingPage>> {
+        self.send_request("", Operation::List(request)).map_ok(|reply| reply.listing).boxed()
     }
 }
 
@@ -133,6 +137,6 @@ impl Backup {
             destination: destination.clone(),
             url: provider.format_url(&self.options.decrypt_destination(destination)?)?,
         };
-        Ok(Repository { bucket: Arc::new(bucket), key, tasks })
+        Ok(Repository { bucket: Arc::new(bucket), key, tasks, retry_timeout: Duration::ZERO })
     }
 }

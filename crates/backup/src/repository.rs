@@ -1,17 +1,34 @@
-//! Reads and writes the encrypted files of one backup, and verifies its chain of manifests.
+//! Reads and writes the encrypted files of one backup.
 
-use crate::format::{FORMAT_VERSION, HINT_NAME, MANIFEST_DIRECTORY, Manifest, Page};
-use crate::format::{format_manifest_name, format_page_name};
-use crate::{BackupError, BackupKey, Result};
+use crate::format::version_1::{ManifestV1, PageV1};
+use crate::format::{Directory, FileId, Manifest, Page, format_manifest_name, format_part_name};
+use crate::format::{FORMAT_VERSION, HINT_NAME, MANIFEST_DIRECTORY};
+use crate::retry::retry_within;
+use crate::{BackupError, BackupKey, Result, read_clock_ms};
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, future::BoxFuture, stream};
+use futures::{Stream, future::BoxFuture, stream};
 use hashfold_model::{Hash, wire};
 use hashfold_transport::Tasks;
-use serde::{Serialize, de::DeserializeOwned};
-use std::sync::Arc;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use std::{sync::Arc, time::Duration};
 
-pub const CONCURRENT_READ_COUNT: usize = 8;
 const PROBE_NAME: &str = "conditional-write-probe";
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct ListingRequest {
+    pub prefix: String,
+    /// The listing may omit the files whose whole names do not sort after this.
+    pub start_after: Option<String>,
+    pub page_token: Option<String>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct ListingPage {
+    /// Without the request's prefix.
+    pub names: Vec<String>,
+    /// `None` on the last page.
+    pub page_token: Option<String>,
+}
 
 /// The keys below one prefix of a bucket.
 pub trait Bucket: Send + Sync {
@@ -24,13 +41,10 @@ pub trait Bucket: Send + Sync {
 
     fn read_file<'a>(&'a self, name: &'a str) -> BoxFuture<'a, Result<Option<Vec<u8>>>>;
 
-    /// The names of the files in `directory`, which ends with a slash, without that directory. It may omit
-    /// those whose whole names do not sort after `start_after`.
-    fn list_files<'a>(
-        &'a self,
-        directory: &'a str,
-        start_after: &'a str,
-    ) -> BoxFuture<'a, Result<Vec<String>>>;
+    /// Succeeds if `name` does not exist.
+    fn delete_file<'a>(&'a self, name: &'a str) -> BoxFuture<'a, Result<()>>;
+
+    fn list_files(&self, request: ListingRequest) -> BoxFuture<'_, Result<ListingPage>>;
 }
 
 pub trait BucketProvider: Send + Sync {
@@ -46,10 +60,12 @@ pub struct Repository {
     pub bucket: Arc<dyn Bucket>,
     pub key: BackupKey,
     pub tasks: Tasks,
+    /// How long an unavailable read or listing is repeated.
+    pub retry_timeout: Duration,
 }
 
-/// The last manifest of a chain, without its pages.
-#[derive(Clone)]
+/// A manifest without its pages. The default, with the sequence number 0, precedes the first.
+#[derive(Clone, Default)]
 pub struct Head {
     pub sequence_number: u64,
     pub hash: Hash,
@@ -57,15 +73,20 @@ pub struct Head {
 }
 
 impl Head {
-    pub fn new(sequence_number: u64, hash: Hash, manifest: Manifest) -> Self {
-        let manifest = Manifest { page_ids: Vec::new(), last_page: Page::default(), ..manifest };
-        Self { sequence_number, hash, manifest }
+    /// The next manifest, without any change.
+    pub fn create_successor(&self) -> Manifest {
+        let (previous_hash, written_at_ms) = (self.hash, read_clock_ms());
+        Manifest { previous_hash, written_at_ms, ..self.manifest.clone() }
     }
 }
 
 impl Repository {
     pub fn create_error(&self, name: &str, problem: &str) -> BackupError {
         BackupError::Invalid(format!("{} {problem}", self.bucket.format_url(name)))
+    }
+
+    pub fn create_damage_error(&self, name: &str) -> BackupError {
+        self.create_error(name, "is damaged, or was written with another ca-key.pem")
     }
 
     async fn encrypt_value(&self, name: &str, value: &impl Serialize) -> Bytes {
@@ -78,60 +99,140 @@ impl Repository {
         self.bucket.put_file(name, self.encrypt_value(name, value).await).await
     }
 
-    /// The value, with the hash of its file.
-    async fn read_hashed_value<T: DeserializeOwned>(&self, name: &str) -> Result<(T, Hash)> {
-        let bytes = self.bucket.read_file(name).await?;
-        let bytes = bytes.ok_or_else(|| self.create_error(name, "is missing"))?;
+    pub async fn read_ciphertext(&self, name: &str) -> Result<Vec<u8>> {
+        let bytes = retry_within(self.retry_timeout, || self.bucket.read_file(name)).await?;
+        bytes.ok_or_else(|| self.create_error(name, "is missing"))
+    }
+
+    /// The value, with the hash of its file. `V1` is the value's type in format 1.
+    async fn read_hashed_value<T: DeserializeOwned, V1: DeserializeOwned + Into<T>>(
+        &self,
+        name: &str,
+    ) -> Result<(T, Hash)> {
+        let bytes = self.read_ciphertext(name).await?;
         let (key, owned_name) = (self.key.clone(), name.to_owned());
         let decrypt = move || (blake3::hash(&bytes).into(), key.decrypt(&owned_name, bytes));
         let (hash, plaintext) = self.tasks.run_blocking(decrypt).await;
-        let plaintext = plaintext.ok_or_else(|| {
-            self.create_error(name, "is damaged, or was written with another ca-key.pem")
-        })?;
-        let value = wire::decode_versioned(FORMAT_VERSION, &plaintext)
+        let plaintext = plaintext.ok_or_else(|| self.create_damage_error(name))?;
+        let value = match plaintext.first() {
+            Some(1) => wire::decode_versioned::<V1>(1, &plaintext).map(Into::into),
+            _ => wire::decode_versioned(FORMAT_VERSION, &plaintext),
+        };
+        let value = value
             .map_err(|error| self.create_error(name, &format!("has an unknown format: {error}")))?;
         Ok((value, hash))
     }
 
+    /// For a type that has the same encoding in all formats.
     pub async fn read_value<T: DeserializeOwned>(&self, name: &str) -> Result<T> {
-        Ok(self.read_hashed_value(name).await?.0)
+        Ok(self.read_hashed_value::<T, T>(name).await?.0)
+    }
+
+    pub async fn read_page(&self, file: FileId) -> Result<Page> {
+        Ok(self.read_hashed_value::<Page, PageV1>(&Directory::Pages.format_name(file)).await?.0)
+    }
+
+    /// The bytes of each of the `object_count` objects of a batch.
+    pub async fn read_batch(&self, file: FileId, object_count: usize) -> Result<Vec<Bytes>> {
+        let name = format_part_name(file, 0);
+        let contents: Vec<Bytes> = self.read_value(&name).await?;
+        let is_complete = contents.len() == object_count;
+        is_complete.then_some(contents).ok_or_else(|| self.create_error(&name, "has other objects"))
+    }
+
+    pub async fn read_manifest(&self, sequence_number: u64) -> Result<(Manifest, Hash)> {
+        self.read_hashed_value::<_, ManifestV1>(&format_manifest_name(sequence_number)).await
     }
 
     pub async fn read_head(&self, sequence_number: u64) -> Result<Head> {
-        let (manifest, hash) =
-            self.read_hashed_value(&format_manifest_name(sequence_number)).await?;
-        Ok(Head::new(sequence_number, hash, manifest))
+        let (mut manifest, hash) = self.read_manifest(sequence_number).await?;
+        manifest.pages = Vec::new();
+        Ok(Head { sequence_number, hash, manifest })
     }
 
-    /// The highest sequence number. A missing manifest before it fails [`Self::visit_pages`].
-    pub async fn count_manifests(&self) -> Result<u64> {
+    pub async fn read_last_head(&self) -> Result<Head> {
+        let mut sequence_number = self.find_last_number().await?;
+        while sequence_number > 0 {
+            let error = match self.read_head(sequence_number).await {
+                Err(error @ BackupError::Invalid(_)) => error,
+                result => return result,
+            };
+            // A prune may have deleted it since the listing.
+            let listed_number = sequence_number;
+            sequence_number = self.find_last_number().await?;
+            (sequence_number > listed_number).then_some(()).ok_or(error)?;
+        }
+        Ok(Head::default())
+    }
+
+    /// The last manifest through `head` that was written at or before `time_ms`, unless a prune has
+    /// removed it.
+    pub async fn find_head_at(&self, head: &Head, time_ms: u64) -> Result<Option<Head>> {
+        if head.manifest.written_at_ms <= time_ms {
+            return Ok(Some(head.clone()));
+        }
+        let (mut numbers, mut found) =
+            (head.manifest.get_base_number().max(1)..head.sequence_number, None);
+        while !numbers.is_empty() {
+            let middle = self.read_head(numbers.start.midpoint(numbers.end)).await?;
+            if middle.manifest.written_at_ms <= time_ms {
+                numbers.start = found.insert(middle).sequence_number + 1;
+            } else {
+                numbers.end = middle.sequence_number;
+            }
+        }
+        Ok(found)
+    }
+
+    /// The names that continue `prefix`, one page at a time.
+    pub fn list_files(
+        &self,
+        prefix: &str,
+        start_after: Option<String>,
+    ) -> impl Stream<Item = Result<Vec<String>>> + Unpin + use<'_> {
+        let request = ListingRequest { prefix: prefix.into(), start_after, page_token: None };
+        Box::pin(stream::try_unfold(Some(request), move |request| async move {
+            let Some(request) = request else { return Ok(None) };
+            let list_page = || self.bucket.list_files(request.clone());
+            let ListingPage { names, page_token } =
+                retry_within(self.retry_timeout, list_page).await?;
+            let next_request = ListingRequest { start_after: None, page_token, ..request };
+            Ok(Some((names, next_request.page_token.is_some().then_some(next_request))))
+        }))
+    }
+
+    /// The highest sequence number, or 0.
+    async fn find_last_number(&self) -> Result<u64> {
         let hint = match self.read_value::<u64>(HINT_NAME).await {
             Err(error @ BackupError::Unavailable(_)) => return Err(error),
             hint => hint.unwrap_or(0),
         };
-        match self.find_last_manifest(hint.saturating_sub(1)).await? {
+        match self.find_last_number_after(hint.saturating_sub(1)).await? {
             // An operator has deleted the last manifests.
-            0 if hint > 0 => self.find_last_manifest(0).await,
+            0 if hint > 0 => self.find_last_number_after(0).await,
             sequence_number => Ok(sequence_number),
         }
     }
 
-    /// 0 if none follows `sequence_number`.
-    async fn find_last_manifest(&self, sequence_number: u64) -> Result<u64> {
-        let start_after = format_manifest_name(sequence_number);
-        let names = self.bucket.list_files(MANIFEST_DIRECTORY, &start_after).await?;
-        Ok(names.iter().filter_map(|name| name.parse().ok()).max().unwrap_or(0))
+    /// At most `sequence_number` if no manifest follows it.
+    async fn find_last_number_after(&self, sequence_number: u64) -> Result<u64> {
+        let start_after = Some(format_manifest_name(sequence_number));
+        let (mut pages, mut last_number) = (self.list_files(MANIFEST_DIRECTORY, start_after), 0);
+        while let Some(names) = futures::TryStreamExt::try_next(&mut pages).await? {
+            last_number =
+                names.iter().filter_map(|name| name.parse().ok()).fold(last_number, u64::max);
+        }
+        Ok(last_number)
     }
 
-    /// Fails if manifest `manifest_count` belongs to another cluster.
-    pub async fn check_writer(&self, manifest_count: u64, cluster_id: u64) -> Result<()> {
-        if manifest_count > 0
-            && self.read_head(manifest_count).await?.manifest.cluster_id != cluster_id
-        {
+    /// Fails if the last manifest belongs to another cluster than `cluster_id`.
+    pub async fn read_own_head(&self, cluster_id: u64) -> Result<Head> {
+        let head = self.read_last_head().await?;
+        if head.sequence_number > 0 && head.manifest.cluster_id != cluster_id {
             let problem = "belongs to another cluster, which has written it or taken it over";
             return Err(self.create_error("", problem));
         }
-        Ok(())
+        Ok(head)
     }
 
     /// Without them, a take-over could not fence the previous writer.
@@ -144,55 +245,33 @@ impl Repository {
         Err(self.create_error("", "is on a server that ignores If-None-Match, which backups need"))
     }
 
-    /// Returns the hash of `manifest`, or `None` if another one has `sequence_number`.
+    /// Returns the new head, or `None` if another manifest has `sequence_number`. The caller must have
+    /// written the previous manifest, since only a fence is sure to outlast a prune.
     pub async fn append_manifest(
         &self,
         sequence_number: u64,
         manifest: &Manifest,
-    ) -> Result<Option<Hash>> {
+    ) -> Result<Option<Head>> {
         let name = format_manifest_name(sequence_number);
         let bytes = self.encrypt_value(&name, manifest).await;
         let hash = blake3::hash(&bytes).into();
         // An earlier attempt may have lost its reply.
         let is_written = self.bucket.create_file(&name, bytes).await?
             || self.read_head(sequence_number).await?.hash == hash;
-        Ok(is_written.then_some(hash))
+        let manifest = Manifest { pages: Vec::new(), ..manifest.clone() };
+        Ok(is_written.then_some(Head { sequence_number, hash, manifest }))
     }
 
-    /// Passes the pages of the first `manifest_count` manifests to `visit`, in order.
-    pub async fn visit_pages<F: Future<Output = Result<()>>>(
-        &self,
-        manifest_count: u64,
-        visit: impl FnMut(Page) -> F,
-    ) -> Result<Option<Head>> {
-        self.visit_pages_after(None, manifest_count, visit).await
-    }
-
-    /// Like [`Self::visit_pages`], for the manifests that follow `head`.
-    pub async fn visit_pages_after<F: Future<Output = Result<()>>>(
-        &self,
-        mut head: Option<Head>,
-        manifest_count: u64,
-        mut visit: impl FnMut(Page) -> F,
-    ) -> Result<Option<Head>> {
-        let read_manifest = |sequence_number| async move {
-            let name = format_manifest_name(sequence_number);
-            self.read_hashed_value::<Manifest>(&name).await.map(|value| (sequence_number, value))
-        };
-        let first_number = head.as_ref().map_or(0, |head| head.sequence_number) + 1;
-        let manifests = stream::iter(first_number..=manifest_count).map(read_manifest);
-        let mut manifests = manifests.buffered(CONCURRENT_READ_COUNT);
-        while let Some((sequence_number, (mut manifest, hash))) = manifests.try_next().await? {
-            if manifest.previous_hash != head.map(|head| head.hash).unwrap_or_default() {
-                let name = format_manifest_name(sequence_number);
-                return Err(self.create_error(&name, "does not continue the previous manifest"));
-            }
-            for id in &manifest.page_ids {
-                visit(self.read_value(&format_page_name(*id)).await?).await?;
-            }
-            visit(std::mem::take(&mut manifest.last_page)).await?;
-            head = Some(Head::new(sequence_number, hash, manifest));
-        }
-        Ok(head)
+    /// Appends the first manifest of a new writer, after which no earlier writer can append one. Returns
+    /// `None` if `head` was not the last manifest.
+    pub async fn append_fence(&self, head: &Head, cluster_id: u64) -> Result<Option<Head>> {
+        let (writer_id, generation) = (rand::random(), head.manifest.generation.max(1));
+        let manifest = Manifest { cluster_id, writer_id, generation, ..head.create_successor() };
+        let number = head.sequence_number + 1;
+        let append = || self.append_manifest(number, &manifest);
+        let Some(fence) = retry_within(self.retry_timeout, append).await? else { return Ok(None) };
+        // The write also succeeds if a prune has deleted another manifest with that number. A prune
+        // always leaves a later one.
+        Ok((self.find_last_number_after(number - 1).await? == number).then_some(fence))
     }
 }

@@ -1,9 +1,14 @@
-//! Starts, stops and observes the continuous backup.
+//! Starts, stops, prunes and observes the continuous backup.
 
 use crate::api::{BackupDestination, BackupRequest, BackupStatus, Bucket};
+use crate::api::{BackupPruneRequest, BackupPruneStatus};
 use crate::buckets::{is_bucket_url, split_url};
 use crate::{Client, ClientError, Result};
 use hyper::Method;
+use std::time::Duration;
+
+/// Sets [`BackupDestination::credentials_file`].
+const CREDENTIALS_FILE_VARIABLE: &str = "HASHFOLD_BACKUP_CREDENTIALS_FILE";
 
 impl BackupDestination {
     /// Reads the endpoint and the credentials from the variables that the AWS tools read.
@@ -13,7 +18,11 @@ impl BackupDestination {
             let message = format!("the URL is {url:?}, expected s3://BUCKET[/PREFIX]");
             return Err(ClientError::InvalidInput(message));
         }
-        Ok(Self { bucket: Bucket::from_environment(name)?, prefix: key.trim_matches('/').into() })
+        let credentials_file =
+            std::env::var(CREDENTIALS_FILE_VARIABLE).ok().filter(|p| !p.is_empty());
+        let mut bucket = Bucket::from_environment(name)?;
+        bucket.credentials.take_if(|_| credentials_file.is_some());
+        Ok(Self { bucket, prefix: key.trim_matches('/').into(), credentials_file })
     }
 }
 
@@ -22,6 +31,29 @@ impl Client {
     /// status has only the settings and `restore`.
     pub async fn get_backup_status(&self, waits: bool) -> Result<BackupStatus> {
         self.get_json(&format!("/v1/backup?wait={waits}")).await
+    }
+
+    /// Returns when the prune has finished, and passes each new cause of a delay to `report_delay`. It
+    /// deletes with the credentials in the variables of the AWS tools, or else with the backup's own.
+    pub async fn prune_backup(
+        &self,
+        keep: Duration,
+        report_delay: impl Fn(&str),
+    ) -> Result<BackupPruneStatus> {
+        let keep_ms = keep.as_millis().try_into().unwrap_or(u64::MAX);
+        let credentials = Bucket::from_environment("")?.credentials;
+        let request = BackupPruneRequest { id: rand::random(), keep_ms, credentials };
+        let mut last_error = None;
+        loop {
+            let status: BackupPruneStatus =
+                self.send_json(Method::POST, "/v1/backup/prune", &request).await?;
+            if status.is_finished {
+                return Ok(status);
+            }
+            if status.error != last_error {
+                last_error = status.error.inspect(|error| report_delay(error));
+            }
+        }
     }
 
     /// `None` stops the backup.

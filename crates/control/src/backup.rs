@@ -8,9 +8,11 @@ pub use capture::{Capture, CaptureSlot, ControlChanges, TableRows};
 pub use image::{ControlImage, ImageSource};
 pub(crate) use {capture::CapturedRecords, image::import_table};
 
+use crate::record::{Records, RetentionKey, Value};
 use crate::{Control, HistoryPoint};
 use bytes::Bytes;
-use hashfold_model::Hash;
+use hashfold_model::{Hash, TenantId};
+use hashfold_store::Table;
 use hashfold_transport::watch;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -62,6 +64,19 @@ impl BackupState {
             origin.lost_object_count.get_or_insert(lost_object_count);
         }
     }
+}
+
+/// The epoch in which `tenant` last removed the object according to the rows of a [`Capture`], or 0.
+pub fn read_saved_tombstone(
+    rows: &Table,
+    tenant: TenantId,
+    hash: Hash,
+) -> hashfold_store::Result<u64> {
+    let record = rows.get_record(RetentionKey::Tombstone(hash).derive_key(tenant))?;
+    Ok(match record.map(|record| record.value) {
+        Some(Value::Tombstone(epoch)) => epoch,
+        _ => 0,
+    })
 }
 
 impl Control {

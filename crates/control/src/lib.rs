@@ -42,7 +42,7 @@ mod table;
 
 pub use backup::{
     BackupOrigin, BackupSettings, BackupState, Capture, ControlChanges, ControlImage, ImageSource,
-    TableRows,
+    TableRows, read_saved_tombstone,
 };
 pub use command::{
     Applied, Attachment, Command, EndState, Fault, JobEnd, JobEntry, JobSpec, JobTotals,

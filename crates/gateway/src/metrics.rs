@@ -2,6 +2,7 @@
 
 use axum::extract::{MatchedPath, Request};
 use axum::http::StatusCode;
+use hashfold_backup::Backup;
 use hashfold_model::Member;
 use hashfold_node::Node;
 use prometheus_client::encoding::{EncodeLabelSet, text};
@@ -53,7 +54,7 @@ impl Metrics {
     }
 
     /// Reads the node's counters now, so that they cost nothing between scrapes.
-    pub fn encode_text(&self, node: &Node) -> String {
+    pub fn encode_text(&self, node: &Node, backup: Option<&Backup>) -> String {
         let mut registry = Registry::with_prefix("hashfold");
         let help = "Time until the response's headers, including long polls";
         registry.register("http_request_duration_seconds", help, self.request_durations.clone());
@@ -61,6 +62,7 @@ impl Metrics {
         register_worker_metrics(&mut registry, node);
         register_storage_metrics(&mut registry, node);
         register_traffic_metrics(&mut registry, node);
+        register_backup_metrics(&mut registry, backup);
         let mut output = String::new();
         text::encode(&mut output, &registry).expect("writing to a string succeeds");
         output
@@ -232,6 +234,36 @@ fn register_storage_metrics(registry: &mut Registry, node: &Node) {
             ("object_sent_bytes", "Object bytes that peers fetched", health.sent_bytes),
             ("object_received_bytes", "Object bytes fetched from peers", health.received_bytes),
         ],
+    );
+}
+
+fn register_backup_metrics(registry: &mut Registry, backup: Option<&Backup>) {
+    let metrics = backup.map(Backup::get_metrics).unwrap_or_default();
+    register_gauges(
+        registry,
+        &[
+            ("backup_writer", "Whether this node writes the backup", metrics.is_driver.into()),
+            (
+                "backup_lag_seconds",
+                "The age of the backup's last complete round",
+                metrics.lag.as_secs(),
+            ),
+            (
+                "backup_pending_objects",
+                "Objects that await their upload",
+                metrics.pending_object_count,
+            ),
+            (
+                "backup_lost_objects",
+                "Objects that no node or bucket has",
+                metrics.lost_object_count,
+            ),
+            ("backup_failing", "Whether an error delays the backup", metrics.has_error.into()),
+        ],
+    );
+    register_counters(
+        registry,
+        &[("backup_errors", "Failed requests and rounds", metrics.error_count)],
     );
 }
 

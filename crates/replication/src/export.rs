@@ -3,7 +3,7 @@
 mod feed;
 mod import;
 
-pub use feed::{ExportCursor, ExportPage, RecordFeed};
+pub use feed::{ExportCursor, ExportPage, FeedMark, RecordFeed};
 
 use crate::objects::{Grant, GrantState, ObjectRecord, create_location};
 use crate::placement::is_development_cluster;
@@ -33,6 +33,8 @@ pub struct ExportedObject {
     pub record: ExportedRecord,
     /// `None` if no tenant may read the object.
     pub location: Option<Location>,
+    /// The tenants that may read it.
+    pub tenants: Vec<TenantId>,
     pub size_bytes: u64,
 }
 
@@ -43,6 +45,20 @@ fn encode_record(record: &impl Record) -> Vec<u8> {
 }
 
 impl ExportedRecord {
+    /// For an object record: false only if each tenant's tombstone revokes its grant.
+    pub fn may_be_granted<E>(
+        &self,
+        read_tombstone: impl Fn(TenantId) -> Result<u64, E>,
+    ) -> Result<bool, E> {
+        let Some(record) = ObjectRecord::decode(&self.value) else { return Ok(true) };
+        for grant in &record.grants {
+            if grant.get_state(read_tombstone(grant.tenant)?) != GrantState::Revoked {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// The encoded merge with `stored`. `None` if either is invalid.
     pub fn merge_into(&self, stored: &[u8]) -> Option<Vec<u8>> {
         fn merge_values<R: Record>(stored: &[u8], received: &[u8]) -> Option<Vec<u8>> {
@@ -96,7 +112,7 @@ impl Replication {
         let router = self.state.create_router();
         let inspect_record = |ExportedRecord { table, key, value }: &ExportedRecord| {
             let mut record = ObjectRecord::decode(value).ok_or(Unavailable)?;
-            let mut is_granted = false;
+            let mut tenants = Vec::new();
             for grant in &record.grants {
                 let tombstone = self.state.read_tombstone(grant.tenant, *key)?;
                 let is_later = closed_epochs.is_some_and(|epochs| {
@@ -105,10 +121,10 @@ impl Replication {
                         .contains(&tombstone)
                 });
                 let state = grant.get_state(if is_later { 0 } else { tombstone });
-                is_granted |= state != GrantState::Revoked;
+                tenants.extend((state != GrantState::Revoked).then_some(grant.tenant));
             }
-            let location =
-                is_granted.then(|| create_location(&router, &Default::default(), *key, &record));
+            let location = (!tenants.is_empty())
+                .then(|| create_location(&router, &Default::default(), *key, &record));
             let (handle, position) = (record.get_handle(*key), record.get_replica_position());
             let size_bytes = record.get_stored_bytes();
             // It describes copies, which a restore confirms anew.
@@ -120,7 +136,7 @@ impl Replication {
             };
             let value = encode_record(&portable).into();
             let record = ExportedRecord { table: *table, key: *key, value };
-            Ok(ExportedObject { record, location, size_bytes })
+            Ok(ExportedObject { record, location, tenants, size_bytes })
         };
         records.iter().map(inspect_record).collect()
     }

@@ -22,7 +22,7 @@ mod transfer;
 mod types;
 mod write_gate;
 
-pub use export::{ExportCursor, ExportPage, ExportedObject, ExportedRecord};
+pub use export::{ExportCursor, ExportPage, ExportedObject, ExportedRecord, FeedMark};
 pub use objects::RevokedUpload;
 pub use objects::{FencingToken, Grant, GrantState, UNKNOWN_PIN};
 pub use placement::{PREVIOUS_VIEW_RETENTION, is_development_cluster};

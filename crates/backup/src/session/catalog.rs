@@ -2,29 +2,24 @@
 //!
 //! A full disk stores no further digests of records. Those records are uploaded again, and a restore merges them.
 
-use super::summaries::OpenSummaries;
 use crate::format::{Page, Segment};
 use crate::scratch::ScratchTable;
 use crate::{BackupOptions, Result};
+use bytes::Bytes;
 use hashfold_model::{Hash, Set};
 use hashfold_replication::ExportedRecord;
 use hashfold_store::{Disk, TableOptions, Update, compute_reserve_bytes};
-use serde::{Deserialize, Serialize};
+use hashfold_transport::watch;
 use std::sync::Arc;
 
 const RECORD_DOMAIN: &[u8; 32] = b"hashfold/backup-record/1........";
-
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub enum CatalogKey {
-    Object(Hash),
-    RecordDigest(Hash),
-}
 
 /// A set of object hashes and record digests.
 pub struct Catalog {
     table: ScratchTable,
     disk: Arc<dyn Disk>,
-    pub(super) summaries: OpenSummaries,
+    /// Whether it has the digests of all records in the backup. It always has all objects.
+    pub has_all_digests: watch::Sender<bool>,
 }
 
 fn compute_digest(ExportedRecord { table, key, value }: &ExportedRecord) -> Hash {
@@ -45,7 +40,7 @@ impl Catalog {
         Ok(Self {
             table: ScratchTable::create(options).await?,
             disk: options.disk.clone(),
-            summaries: OpenSummaries::default(),
+            has_all_digests: watch::Sender::new(false),
         })
     }
 
@@ -56,22 +51,11 @@ impl Catalog {
 
     pub async fn add_segments(&self, segments: &[Segment]) -> Result<()> {
         let handles = segments.iter().flat_map(Segment::get_handles);
-        self.add_keys(handles.map(|handle| CatalogKey::Object(handle.hash)).collect()).await
+        self.table.write_rows(handles.map(|h| (h.hash, Bytes::from_static(&[0]))).collect()).await
     }
 
-    pub async fn add_keys(&self, keys: Vec<CatalogKey>) -> Result<()> {
-        self.summaries.add_keys(&keys);
-        let disk = self.disk.clone();
-        (self.table)
-            .use_table(move |table| {
-                let stores_digests = has_space_for_digests(&*disk);
-                let hashes = keys.into_iter().filter_map(|key| match key {
-                    CatalogKey::Object(hash) => Some(hash),
-                    CatalogKey::RecordDigest(digest) => stores_digests.then_some(digest),
-                });
-                table.write_batch(&Vec::from_iter(hashes.map(|hash| (hash, Some(&[0u8][..])))))
-            })
-            .await
+    pub async fn remove_objects(&self, hashes: Vec<Hash>) -> Result<()> {
+        self.table.delete_rows(hashes).await
     }
 
     /// Returns those of `records` that it lacked, each once.
@@ -80,43 +64,35 @@ impl Catalog {
         records: Vec<ExportedRecord>,
     ) -> Result<Vec<ExportedRecord>> {
         let disk = self.disk.clone();
-        let (new_records, new_keys) = (self.table)
+        (self.table)
             .use_table(move |table| {
                 let stores_digests = has_space_for_digests(&*disk);
                 let digests = Vec::from_iter(records.iter().map(compute_digest));
-                let (mut new_records, mut new_keys) = (Vec::new(), Vec::new());
-                let mut new_digests = Set::default();
+                let (mut new_records, mut new_digests) = (Vec::new(), Set::default());
                 table.update_batch(&digests, |index, stored| {
                     if stored.is_some() || !new_digests.insert(digests[index]) {
                         return Update::Keep;
                     }
                     new_records.push(records[index].clone());
-                    new_keys.push(CatalogKey::RecordDigest(digests[index]));
                     if stores_digests { Update::Put(vec![0]) } else { Update::Keep }
                 })?;
-                Ok((new_records, new_keys))
+                Ok(new_records)
             })
-            .await?;
-        self.summaries.add_keys(&new_keys);
-        Ok(new_records)
+            .await
     }
 
     /// Whether the bytes of each of `hashes` are in the backup.
     pub async fn find_objects(&self, hashes: Vec<Hash>) -> Result<Vec<bool>> {
-        self.table
-            .use_table(move |table| {
-                let mut are_found = vec![false; hashes.len()];
-                table.read_batch(&hashes, |index, value| are_found[index] = value.is_some())?;
-                Ok(are_found)
-            })
-            .await
+        self.table.find_keys(hashes).await
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::format::FileId;
     use crate::{BackupError, BackupKey, Bucket, BucketProvider};
+    use hashfold_model::{Handle, Kind};
     use hashfold_replication::TableId;
     use hashfold_store::SimulatedDisk;
     use hashfold_transport::Tasks;
@@ -150,9 +126,10 @@ mod tests {
         disk.set_capacity(Some(disk.get_used_bytes() + 100_000));
         let records = [create_records(0..20_000), create_records(0..20_000)].concat();
         assert_eq!(catalog.add_new_records(records).await.unwrap().len(), 19_990);
-        let digests = Vec::from_iter(create_records(0..20_000).iter().map(compute_digest));
-        let keys = digests.into_iter().map(CatalogKey::RecordDigest);
-        catalog.add_keys(keys.chain([CatalogKey::Object(Hash([1; 32]))]).collect()).await.unwrap();
+        let handles = vec![Handle { kind: Kind::Blob, size: 1, hash: Hash([1; 32]) }];
+        let segments = vec![Segment::Batch { file: FileId::create_random(1), handles }];
+        let page = Page { records: create_records(0..20_000), segments, ..Page::default() };
+        catalog.add_page(page).await.unwrap();
         let hashes = vec![Hash([1; 32]), Hash([2; 32])];
         assert_eq!(catalog.find_objects(hashes).await.unwrap(), [true, false]);
         assert_eq!(catalog.add_new_records(create_records(0..20)).await.unwrap().len(), 10);

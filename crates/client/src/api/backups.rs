@@ -1,6 +1,6 @@
 //! The bodies of the backup's routes.
 
-use super::Bucket;
+use super::{Bucket, BucketCredentials};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -11,6 +11,11 @@ pub struct BackupDestination {
     pub bucket: Bucket,
     /// The directory in the bucket, without a final slash. It may be empty.
     pub prefix: String,
+    /// The absolute path of a file on every node, which replaces the bucket's credentials. The nodes read
+    /// it for each request, so that another program can renew it. It is a JSON object with `AccessKeyId`,
+    /// `SecretAccessKey` and optionally `SessionToken`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub credentials_file: Option<String>,
 }
 
 #[derive(Serialize, Deserialize, ToSchema)]
@@ -23,6 +28,27 @@ pub struct BackupRequest {
     /// No result is returned before its publication is in the bucket.
     #[serde(default)]
     pub is_synchronous: bool,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct BackupPruneRequest {
+    /// Any number that identifies this prune. Repeat the request with it until `is_finished`.
+    pub id: u64,
+    /// A restore to any time within this duration stays possible.
+    pub keep_ms: u64,
+    /// For the deletions. The default is the backup's own credentials. The nodes do not store them.
+    #[serde(default)]
+    pub credentials: Option<BucketCredentials>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct BackupPruneStatus {
+    pub is_finished: bool,
+    /// 0 until `is_finished`.
+    pub deleted_file_count: u64,
+    /// Why the backup, and with it the prune, is delayed.
+    pub error: Option<String>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]

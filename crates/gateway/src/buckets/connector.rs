@@ -50,6 +50,16 @@ impl Refusal {
     /// Whether the credentials do not allow the request.
     pub fn is_denial(&self) -> bool {
         matches!(self.status, StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN)
+            && !self.is_clock_error()
+    }
+
+    /// Whether this node's clock has invalidated the signature. Another node may succeed.
+    pub fn is_clock_error(&self) -> bool {
+        self.code.as_deref() == Some("RequestTimeTooSkewed")
+    }
+
+    pub fn is_expired_token(&self) -> bool {
+        matches!(self.code.as_deref(), Some("ExpiredToken" | "TokenRefreshRequired"))
     }
 
     /// Whether a repetition would be refused too. A proxy's 400, for example, does not say so.
@@ -89,6 +99,7 @@ impl fmt::Display for Refusal {
         }
         formatter.write_str(match self.status.as_u16() {
             300..=399 => "; nodes follow no redirect, so give the bucket's own endpoint and region",
+            _ if self.is_clock_error() => "; the clock of a node is wrong",
             401 | 403 => "; check the credentials and the region",
             _ => "",
         })

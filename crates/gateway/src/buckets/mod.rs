@@ -234,7 +234,10 @@ impl OpenBucket {
     fn convert_error(&self, key: &str, error: object_store::Error) -> ApiError {
         let url = self.bucket.format_url(key);
         let (code, cause) = match (find_refusal(&error), &error) {
-            (Some(refusal), _) if refusal.classify_write() == WriteRefusal::Conflict => {
+            (Some(refusal), _)
+                if refusal.classify_write() == WriteRefusal::Conflict
+                    || refusal.is_clock_error() =>
+            {
                 (ErrorCode::Unavailable, refusal.to_string())
             }
             (Some(refusal), _) if refusal.is_absence() => {

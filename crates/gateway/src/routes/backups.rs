@@ -6,28 +6,33 @@ use crate::error::{ApiError, Result};
 use crate::extract::Query;
 use axum::extract::{Request, State};
 use axum::{Json, body::Body, middleware::Next, response::Response};
-use hashfold_backup::Backup;
+use hashfold_backup::{Backup, PruneRequest, PruneStatus};
 use hashfold_client::api::{
-    BackupDestination, BackupRequest, BackupStatus, ErrorCode, RestoreRecord,
+    BackupDestination, BackupPruneRequest, BackupPruneStatus, BackupRequest, BackupStatus,
+    ErrorCode, RestoreRecord,
 };
 use hashfold_control::{BackupSettings, BackupState, Command};
 use serde::Deserialize;
+use std::time::Duration;
 use utoipa::IntoParams;
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 pub fn create_routes() -> OpenApiRouter<Gateway> {
-    OpenApiRouter::new().routes(routes!(get_backup_status, set_backup))
+    OpenApiRouter::new()
+        .routes(routes!(get_backup_status, set_backup))
+        .routes(routes!(prune_backup))
 }
 
 /// For the routes whose responses may show a result.
 pub async fn wait_for_synchronous_backup(
     State(gateway): State<Gateway>,
+    caller: Caller,
     request: Request,
     next: Next,
 ) -> Result<Response> {
     let response = next.run(request).await;
     if let Some(backup) = &gateway.options.backup {
-        backup.wait_for_publications().await?;
+        backup.wait_for_publications(caller.tenant).await?;
     }
     Ok(response)
 }
@@ -35,6 +40,16 @@ pub async fn wait_for_synchronous_backup(
 fn get_backup(gateway: &Gateway) -> Result<&Backup> {
     let backup = gateway.options.backup.as_deref();
     backup.ok_or_else(|| ApiError::new(ErrorCode::NotFound, "this node has no backup service"))
+}
+
+fn encrypt_destination(backup: &Backup, destination: &BackupDestination) -> bytes::Bytes {
+    let description = serde_json::to_vec(destination).expect("it has only string keys");
+    backup.options.encrypt_destination(&description)
+}
+
+fn decrypt_destination(backup: &Backup, settings: &BackupSettings) -> Result<BackupDestination> {
+    let description = backup.options.decrypt_destination(&settings.destination)?;
+    serde_json::from_slice(&description).map_err(ApiError::from_invalid_input)
 }
 
 fn describe_settings(gateway: &Gateway, state: &BackupState) -> Result<BackupStatus> {
@@ -46,9 +61,7 @@ fn describe_settings(gateway: &Gateway, state: &BackupState) -> Result<BackupSta
         has_lost_segments: !registry.lost_segments.is_empty(),
     });
     if let Some(settings) = &state.settings {
-        let description = backup.options.decrypt_destination(&settings.destination)?;
-        let BackupDestination { bucket, prefix } =
-            serde_json::from_slice(&description).map_err(ApiError::from_invalid_input)?;
+        let BackupDestination { bucket, prefix, .. } = decrypt_destination(backup, settings)?;
         status.url = Some(bucket.format_url(&prefix));
         status.is_synchronous = settings.is_synchronous;
     }
@@ -78,7 +91,7 @@ async fn get_backup_status(
     let mut status = describe_settings(&gateway, &state)?;
     if let Some(settings) = state.settings.as_ref().filter(|_| query.wait.unwrap_or(true)) {
         let (is_current, progress) = backup.read_progress(&settings.destination).await?;
-        (status.is_current, status.error) = (is_current, progress.error);
+        (status.is_current, status.error) = (is_current, progress.error.map(|e| e.to_string()));
         status.complete_through_ms = progress.complete_through_ms;
         status.lost_object_count = progress.lost_object_count;
     }
@@ -101,8 +114,7 @@ async fn set_backup(
         gateway.read_json(caller.tenant, body).await?;
     let mut settings = None;
     if let Some(destination) = destination {
-        let description = serde_json::to_vec(&destination).expect("it has only string keys");
-        let destination = backup.options.encrypt_destination(&description);
+        let destination = encrypt_destination(backup, &destination);
         backup.check_destination(&destination).await?;
         settings = Some(BackupSettings { destination, is_synchronous });
     }
@@ -116,4 +128,45 @@ async fn set_backup(
         return Err(ApiError::new(ErrorCode::Conflict, message));
     }
     describe_settings(&gateway, &state).map(Json)
+}
+
+/// Start a prune of the backup, or wait a few seconds for its end
+#[utoipa::path(
+    post, path = "/v1/backup/prune", request_body = BackupPruneRequest,
+    responses((status = 200, body = BackupPruneStatus))
+)]
+async fn prune_backup(
+    State(gateway): State<Gateway>,
+    caller: Caller,
+    body: Body,
+) -> Result<Json<BackupPruneStatus>> {
+    caller.require_operator()?;
+    let (backup, control) = (get_backup(&gateway)?, gateway.node.control());
+    let BackupPruneRequest { id, keep_ms, credentials } =
+        gateway.read_json(caller.tenant, body).await?;
+    control.wait_for_read_barrier().await?;
+    let settings = control.get_backup_state().settings.clone().ok_or_else(|| {
+        ApiError::from_invalid_input(
+            "no backup runs, and only the cluster that writes a backup can prune it",
+        )
+    })?;
+    let mut deletion_destination = decrypt_destination(backup, &settings)?;
+    if credentials.is_some() {
+        deletion_destination.bucket.credentials = credentials;
+        deletion_destination.credentials_file = None;
+    }
+    let request = PruneRequest {
+        id,
+        keep: Duration::from_millis(keep_ms),
+        destination: settings.destination,
+        deletion_destination: encrypt_destination(backup, &deletion_destination),
+    };
+    Ok(Json(match backup.prune(request).await? {
+        PruneStatus::Unfinished { delay_cause } => {
+            BackupPruneStatus { error: delay_cause, ..<_>::default() }
+        }
+        PruneStatus::Finished { deleted_file_count } => {
+            BackupPruneStatus { is_finished: true, deleted_file_count, error: None }
+        }
+    }))
 }

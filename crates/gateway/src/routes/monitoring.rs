@@ -150,7 +150,8 @@ async fn get_availability(
 async fn get_metrics(State(gateway): State<Gateway>, headers: HeaderMap) -> Result<Response> {
     identify_caller_locally(&gateway, &headers).await?.require_monitor()?;
     let media_type = "application/openmetrics-text; version=1.0.0; charset=utf-8";
-    Ok(([(CONTENT_TYPE, media_type)], gateway.metrics.encode_text(&gateway.node)).into_response())
+    let text = gateway.metrics.encode_text(&gateway.node, gateway.options.backup.as_deref());
+    Ok(([(CONTENT_TYPE, media_type)], text).into_response())
 }
 
 #[cfg(test)]

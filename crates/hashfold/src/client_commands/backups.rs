@@ -1,6 +1,6 @@
 //! `hashfold backup`.
 
-use super::Context;
+use super::{Context, jobs::parse_duration};
 use anyhow::Result;
 use clap::Subcommand;
 use hashfold_client::api::{BackupDestination, BackupStatus, RestoreRecord};
@@ -18,6 +18,12 @@ pub enum BackupCommand {
     },
     /// Print whether the bucket has everything that was confirmed before this command
     Status,
+    /// Delete the backup's files that no restore to a recent time needs, such as those of deleted objects
+    Prune {
+        /// A restore to any time within DURATION stays possible, such as 30d or 0s
+        #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+        keep: Duration,
+    },
     /// Stop the backup, and leave its files
     Stop,
 }
@@ -62,6 +68,12 @@ impl Context {
             BackupCommand::Start { url, synchronous } => {
                 let destination = BackupDestination::from_url(&url)?;
                 self.client.set_backup(Some(destination), synchronous).await?;
+            }
+            BackupCommand::Prune { keep } => {
+                let report_delay = |error: &str| eprintln!("The prune is delayed: {error}.");
+                let status = self.client.prune_backup(keep, report_delay).await?;
+                let format_text = || format!("Deleted files: {}.", status.deleted_file_count);
+                return Ok(self.output.write_record(&status, format_text)?);
             }
             BackupCommand::Status => {}
             BackupCommand::Stop => _ = self.client.set_backup(None, false).await?,

@@ -18,6 +18,9 @@ pub struct RestoreArguments {
     /// Fence the cluster that wrote the backup, and continue it. Otherwise the backup is only read
     #[arg(long, requires = "restore_from")]
     take_over: bool,
+    /// Restore the backup as it was at this UTC time, such as 2026-01-31T12:00:00Z
+    #[arg(long, value_name = "TIME", requires = "restore_from", conflicts_with = "take_over")]
+    restore_time: Option<humantime::Timestamp>,
 }
 
 impl RestoreArguments {
@@ -67,7 +70,8 @@ impl RestoreArguments {
 
     pub fn list_node_arguments(&self) -> Vec<String> {
         let url = self.restore_from.iter().map(|url| format!("--restore-from={url}"));
-        url.chain(self.take_over.then(|| "--take-over".into())).collect()
+        let time = self.restore_time.map(|time| format!("--restore-time={time}"));
+        url.chain(time).chain(self.take_over.then(|| "--take-over".into())).collect()
     }
 
     /// Forgets the nodes that a failed restore has created without founding a cluster. A later

@@ -2,7 +2,9 @@
 
 use super::configuration::Configuration;
 use anyhow::{Context, Result, anyhow};
-use hashfold_backup::{Backup, BackupKey, BackupOptions, Restore, remove_scratch_tables};
+use hashfold_backup::{
+    Backup, BackupKey, BackupOptions, Restore, RestoreMode, remove_scratch_tables,
+};
 use hashfold_client::api::BackupDestination;
 use hashfold_control::Control;
 use hashfold_gateway::S3Provider;
@@ -10,7 +12,11 @@ use hashfold_model::Engine;
 use hashfold_node::{Node, NodeOptions, Services};
 use hashfold_store::Disk;
 use hashfold_transport::{Tasks, Transport};
-use std::sync::Arc;
+use std::{sync::Arc, time::UNIX_EPOCH};
+
+fn convert_to_ms(time: humantime::Timestamp) -> u64 {
+    time.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
+}
 
 pub async fn start_node(
     configuration: &Configuration,
@@ -27,7 +33,13 @@ pub async fn start_node(
     let mut restore = None;
     if let Some(url) = &configuration.restore_url {
         let description = serde_json::to_vec(&BackupDestination::from_url(url)?)?;
-        let source = Restore::new(backup_options.clone(), &description, configuration.takes_over)?;
+        let mode = match configuration.takes_over {
+            true => RestoreMode::TakeOver,
+            false => RestoreMode::Copy {
+                time_ms: configuration.restore_time.map_or(u64::MAX, convert_to_ms),
+            },
+        };
+        let source = Restore::new(backup_options.clone(), &description, mode)?;
         options.control.image_source = Some(restore.insert(Arc::new(source)).clone());
     }
     let (is_first_seed, mut started_backup) = (options.control.bootstrap.is_some(), None);

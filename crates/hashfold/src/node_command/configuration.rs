@@ -85,6 +85,10 @@ pub struct NodeArguments {
     #[arg(long, requires = "restore_from")]
     #[serde(skip)]
     take_over: bool,
+    /// Restore the backup as it was at this UTC time, such as 2026-01-31T12:00:00Z. Only the first seed uses it
+    #[arg(long, value_name = "TIME", requires = "restore_from", conflicts_with = "take_over")]
+    #[serde(skip)]
+    restore_time: Option<humantime::Timestamp>,
     /// Concurrent executions [default: the number of cores]
     #[arg(long, value_name = "COUNT")]
     slots: Option<u32>,
@@ -146,6 +150,7 @@ pub struct Configuration {
     pub bucket_endpoints: Vec<BucketEndpoint>,
     pub restore_url: Option<String>,
     pub takes_over: bool,
+    pub restore_time: Option<humantime::Timestamp>,
     pub slot_count: u32,
     pub failure_domain: String,
     pub memory: MemoryBudget,
@@ -290,6 +295,7 @@ impl NodeArguments {
             bucket_endpoints: self.bucket_endpoints.or(file.bucket_endpoints).unwrap_or_default(),
             restore_url: self.restore_from,
             takes_over: self.take_over,
+            restore_time: self.restore_time,
             slot_count,
             failure_domain: self.failure_domain.or(file.failure_domain).unwrap_or_default(),
             memory: MemoryBudget::new(memory_bytes, cache_bytes)?,

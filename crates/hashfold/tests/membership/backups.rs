@@ -2,6 +2,10 @@
 
 #[path = "backups/format_1.rs"]
 mod format_1;
+#[path = "backups/progress.rs"]
+mod progress;
+#[path = "backups/pruning.rs"]
+mod pruning;
 #[path = "backups/site_loss.rs"]
 mod site_loss;
 
@@ -9,10 +13,11 @@ use crate::common::graph::GraphText;
 use crate::common::s3_server::{ACCESS_KEY_ID, Fault, S3Server, SECRET_ACCESS_KEY};
 use crate::common::{
     Cluster, CommandOutput, HttpResponse, Workspace, generate_bytes, get_count, get_text,
-    run_command, send_request, wait_until,
+    hash_blob, run_command, send_request, wait_for, wait_until,
 };
 use hashfold_model::{ClusterView, Hash, Member};
 use serde_json::{Value, json};
+use std::sync::mpsc;
 
 const URL: &str = "s3://data/backup";
 
@@ -72,6 +77,43 @@ impl Bucket {
         assert!((200..300).contains(&response.status), "{route}: {}", response.status);
         response.body
     }
+
+    /// The first 1,000 names in `directory` of the backup, each with that directory.
+    fn list_files(&self, directory: &str) -> Vec<String> {
+        let listing =
+            self.send_request(&format!("GET /data?list-type=2&prefix=backup/{directory}"), b"");
+        let listing = String::from_utf8(listing).unwrap();
+        listing.split("<Key>backup/").skip(1).map(|t| t.split_once('<').unwrap().0.into()).collect()
+    }
+
+    fn sum_file_bytes(&self) -> usize {
+        let read_file = |name: &String| self.send_request(&format!("GET /data/backup/{name}"), b"");
+        self.list_files("").iter().map(|name| read_file(name).len()).sum()
+    }
+
+    /// Suspends each request whose first line passes `is_selected`, while the result exists.
+    fn suspend_requests(&self, is_selected: fn(&str) -> bool) -> SuspendedRequests {
+        let (sender, receiver) = mpsc::channel();
+        self.server.inject_faults(move |head| {
+            let (resumer, resumption) = mpsc::channel::<()>();
+            (is_selected(head.lines().next()?) && sender.send(resumer).is_ok())
+                .then(|| Fault::Defer(Box::new(move || resumption.recv().ok().and(None))))
+        });
+        SuspendedRequests(receiver)
+    }
+}
+
+struct SuspendedRequests(mpsc::Receiver<mpsc::Sender<()>>);
+
+impl SuspendedRequests {
+    /// The request continues when the result is dropped.
+    fn wait_for_request(&self) -> mpsc::Sender<()> {
+        wait_for("a suspended request", || self.0.try_recv().ok())
+    }
+}
+
+fn check_object(cluster: &Cluster, hash: &str) {
+    assert_eq!(hash_blob(cluster.expect_success(&["get", hash]).stdout), hash);
 }
 
 fn read_status(cluster: &Cluster) -> Value {
@@ -308,7 +350,7 @@ fn a_restarted_driver_reads_few_manifests_and_uploads_no_object_again() {
     // Each upload takes at least one manifest. The second driver completes a block of the first.
     for seeds in [0..45, 45..100] {
         for seed in seeds {
-            hashes.push(put_bytes(&source, &generate_bytes(1000, seed)));
+            hashes.push(put_bytes(&source, &generate_bytes(10_000, seed)));
             wait_until_current(&source);
         }
         source.kill_all_nodes();
@@ -318,7 +360,7 @@ fn a_restarted_driver_reads_few_manifests_and_uploads_no_object_again() {
         let requests = bucket.server.take_requests();
         let count = |prefix| requests.iter().filter(|head| head.starts_with(prefix)).count();
         assert_eq!(count("PUT /data/backup/objects/"), 0);
-        assert!(count("GET /data/backup/summaries/") > 0);
+        assert!(count("GET /data/backup/checkpoints/") > 0);
         let read_manifests = requests.iter().filter_map(|head| head.lines().next());
         let read_manifests =
             read_manifests.filter(|l| l.starts_with("GET /data/backup/manifests/"));
@@ -328,7 +370,7 @@ fn a_restarted_driver_reads_few_manifests_and_uploads_no_object_again() {
     let restored = bucket.restore_cluster(&source, 1, &[URL]);
     for seed in [0, 40, 99] {
         let output = restored.expect_success(&["get", &hashes[seed]]);
-        assert_eq!(output.stdout, generate_bytes(1000, seed as u64));
+        assert_eq!(output.stdout, generate_bytes(10_000, seed as u64));
     }
 }
 
@@ -379,6 +421,17 @@ fn a_synchronous_cluster_with_an_old_backup_returns_results_after_its_driver_sto
             || head.contains("start-after=backup%2Fmanifests%2F0000000015")
     };
     assert!(!listings.is_empty() && listings.iter().all(is_partial), "{listings:?}");
+
+    bucket.server.inject_faults(|_| None);
+    source.kill_all_nodes();
+    bucket.server.take_requests();
+    let restored = bucket.restore_cluster(&source, 1, &[URL]);
+    let request_count = bucket.server.take_requests().len();
+    assert!(request_count < 250, "the restore has sent {request_count} requests");
+    [0, 700, 1499]
+        .map(|seed| hash_blob(generate_bytes(8, seed)))
+        .iter()
+        .for_each(|hash| check_object(&restored, hash));
 }
 
 /// Runs `count` steps whose records have a diagnostic of 4,000 bytes.
@@ -392,26 +445,32 @@ fn run_failing_steps(cluster: &Cluster, count: u32) {
     assert_eq!(get_count(&output.get_last_record(), "execution_count"), u64::from(count));
 }
 
-/// An expected failure: `journal/bugs/one-restart-stops-synchronous-cluster.md`.
 #[test]
-#[should_panic(expected = "the successor reads all records")]
 fn the_successor_of_a_driver_reads_only_new_records() {
     let bucket = Bucket::start();
     let (source, driver) = (bucket.start_cluster(5), find_driver(5));
     run_failing_steps(&source, 500);
     bucket.run_command(&source, &["backup", "start", URL]).expect_status(0);
     wait_until_current(&source);
+    // The nodes learn from the next round that the backup has their records.
+    wait_until_current(&source);
     let sum_export_bytes = || -> u64 {
         (0..5).filter(|node| *node != driver).map(|node| read_export_bytes(&source, node)).sum()
     };
     let first_bytes = sum_export_bytes();
+    // The driver reads these records, but never saves them.
+    let uploads = bucket.suspend_requests(|line| line.starts_with("PUT /data/backup/objects/"));
+    let hash = put_bytes(&source, &generate_bytes(100_000, 0));
+    let _request = uploads.wait_for_request();
     source.kill_nodes(&[driver]);
+    drop(uploads);
     wait_until_current(&source);
     let second_bytes = sum_export_bytes() - first_bytes;
     assert!(
         second_bytes < first_bytes / 2,
         "the successor reads all records: {second_bytes} bytes"
     );
+    check_object(&bucket.restore_cluster(&source, 1, &[URL]), &hash);
 }
 
 #[test]
@@ -569,6 +628,13 @@ fn a_backup_forgets_the_deletions_that_a_rollback_has_taken_from_the_log() {
     for (hash, bytes) in hashes.iter().zip(blobs) {
         assert_eq!(restored.expect_success(&["get", hash]).stdout, bytes);
     }
+
+    start_only([2, 3, 4]);
+    source.start_node(0, &bucket.list_variables());
+    wait_until("an open divergence", || {
+        source.sum_metric("hashfold_cluster_open_divergences") == 4
+    });
+    source.run_command(&["backup", "prune", "--keep", "0s"]).expect_invalid_input(&["divergence"]);
 }
 
 /// The nodes of an interrupted `cluster up` keep running.
@@ -664,10 +730,10 @@ fn a_round_does_not_skip_the_objects_of_nodes_that_fail_during_it() {
     let bucket = Bucket::start();
     let source = bucket.start_cluster(7);
     for seed in 0..500 {
-        source.workspace.write_file(&format!("tree/{seed}"), generate_bytes(100, seed));
+        source.workspace.write_file(&format!("tree/{seed}"), generate_bytes(1000, seed));
     }
     source.expect_success(&["put", "tree"]);
-    let (sender, refusals) = std::sync::mpsc::channel();
+    let (sender, refusals) = mpsc::channel();
     bucket.server.inject_faults(move |head| {
         let is_upload = head.starts_with("PUT") && head.contains("/objects/");
         (is_upload && sender.send(()).is_ok())

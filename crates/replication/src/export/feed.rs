@@ -25,10 +25,25 @@ pub enum ExportCursor {
         table: TableId,
         start: Hash,
     },
-    /// Also discards the entries before `offset`.
+    /// Gives the feed the requested ID, and reads it from its [`FeedMark`], if `writer_id` has set that at
+    /// or before `sequence_number`.
+    Resume {
+        writer_id: u64,
+        sequence_number: u64,
+    },
+    /// The entries before `offset` are read.
     Feed {
         offset: u64,
     },
+}
+
+/// States that the backup has a node's scan, and its feed before `offset`, as of one manifest of one writer.
+/// The node discards those entries. It keeps the later ones for that writer's successor.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct FeedMark {
+    pub writer_id: u64,
+    pub sequence_number: u64,
+    pub offset: u64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -42,12 +57,63 @@ pub struct ExportPage {
     pub is_intact: bool,
 }
 
+impl ExportPage {
+    fn for_unknown_feed() -> Self {
+        Self {
+            records: Vec::new(),
+            next_cursor: ExportCursor::Start,
+            end_offset: 0,
+            is_intact: false,
+        }
+    }
+}
+
 #[derive(Default)]
 struct Feed {
     id: u64,
     first_offset: u64,
+    /// The reader needs no entry before it.
+    read_offset: u64,
+    /// If there is one, its offset is `first_offset`.
+    mark: Option<FeedMark>,
     size_bytes: usize,
     records: VecDeque<ExportedRecord>,
+}
+
+impl Feed {
+    fn get_end_offset(&self) -> u64 {
+        self.first_offset + self.records.len() as u64
+    }
+
+    /// `offset` must be within the feed.
+    fn discard_entries_before(&mut self, offset: u64, mark: Option<FeedMark>) {
+        for record in self.records.drain(..(offset - self.first_offset) as usize) {
+            self.size_bytes -= measure_entry(&record);
+        }
+        (self.first_offset, self.mark) = (offset, mark);
+    }
+
+    fn is_resumable(&self, writer_id: u64, sequence_number: u64) -> bool {
+        self.mark.is_some_and(|m| m.writer_id == writer_id && m.sequence_number <= sequence_number)
+    }
+
+    /// The entries from `offset`, and the next cursor. `None` if the feed lacks that offset.
+    fn read_page(
+        &mut self,
+        offset: u64,
+        mark: Option<FeedMark>,
+    ) -> Option<(Vec<ExportedRecord>, ExportCursor)> {
+        (self.first_offset..=self.get_end_offset()).contains(&offset).then_some(())?;
+        self.read_offset = offset;
+        if let Some(mark) = mark.filter(|mark| (self.first_offset..=offset).contains(&mark.offset))
+        {
+            self.discard_entries_before(mark.offset, Some(mark));
+        }
+        let records =
+            take_page(self.records.range((offset - self.first_offset) as usize..).cloned());
+        let offset = offset + records.len() as u64;
+        Some((records, ExportCursor::Feed { offset }))
+    }
 }
 
 /// `None` unless a backup reads it.
@@ -83,12 +149,20 @@ impl State {
         let Some(feed) = slot.as_mut() else { return };
         feed.size_bytes += records.iter().map(measure_entry).sum::<usize>();
         feed.records.extend(records);
+        if feed.size_bytes > MAX_FEED_BYTES {
+            feed.discard_entries_before(feed.read_offset, None);
+        }
         if log_storage_error(result).is_none() || feed.size_bytes > MAX_FEED_BYTES {
             *slot = None;
         }
     }
 
-    fn read_export_page(&self, feed_id: u64, cursor: ExportCursor) -> Option<ExportPage> {
+    fn read_export_page(
+        &self,
+        feed_id: u64,
+        cursor: ExportCursor,
+        mark: Option<FeedMark>,
+    ) -> Option<ExportPage> {
         let is_intact = || {
             let tables = [&self.step_table, &self.object_table];
             !tables.iter().any(|replica| replica.table.has_lost_data())
@@ -98,11 +172,15 @@ impl State {
         if cursor == ExportCursor::Start {
             *slot = Some(Feed { id: feed_id, ..Feed::default() });
         }
+        if let ExportCursor::Resume { writer_id, sequence_number } = cursor
+            && let Some(feed) = slot.as_mut().filter(|f| f.is_resumable(writer_id, sequence_number))
+        {
+            feed.id = feed_id;
+        }
         let Some(feed) = slot.as_mut().filter(|feed| feed.id == feed_id) else {
-            let (records, next_cursor) = (Vec::new(), ExportCursor::Start);
-            return Some(ExportPage { records, next_cursor, end_offset: 0, is_intact: false });
+            return Some(ExportPage::for_unknown_feed());
         };
-        let end_offset = feed.first_offset + feed.records.len() as u64;
+        let end_offset = feed.get_end_offset();
         let create_scan = |table| ExportCursor::Scan { table, start: Hash::default() };
         let (records, next_cursor) = match cursor {
             ExportCursor::Start => (Vec::new(), create_scan(TableId::Objects)),
@@ -122,16 +200,11 @@ impl State {
                 };
                 (records, next_cursor)
             }
-            ExportCursor::Feed { offset } => {
-                (feed.first_offset..=end_offset).contains(&offset).then_some(())?;
-                for record in feed.records.drain(..(offset - feed.first_offset) as usize) {
-                    feed.size_bytes -= measure_entry(&record);
-                }
-                feed.first_offset = offset;
-                let records = take_page(feed.records.iter().cloned());
-                let offset = offset + records.len() as u64;
-                (records, ExportCursor::Feed { offset })
-            }
+            ExportCursor::Resume { .. } => match feed.mark {
+                Some(mark) => feed.read_page(mark.offset, None)?,
+                None => return Some(ExportPage::for_unknown_feed()),
+            },
+            ExportCursor::Feed { offset } => feed.read_page(offset, mark)?,
         };
         Some(ExportPage { records, next_cursor, end_offset, is_intact: was_intact && is_intact() })
     }
@@ -139,9 +212,14 @@ impl State {
 
 impl Replication {
     /// `None` if this node is no replica, or cannot read its tables.
-    pub async fn export_records(&self, feed_id: u64, cursor: ExportCursor) -> Option<ExportPage> {
+    pub async fn export_records(
+        &self,
+        feed_id: u64,
+        cursor: ExportCursor,
+        mark: Option<FeedMark>,
+    ) -> Option<ExportPage> {
         self.state.is_voter().then_some(())?;
-        self.state.run_blocking(move |state| state.read_export_page(feed_id, cursor)).await
+        self.state.run_blocking(move |state| state.read_export_page(feed_id, cursor, mark)).await
     }
 
     /// A page of the local step records from `start` on, and the start of the next page. `None` if

@@ -115,3 +115,16 @@ fn a_backup_of_format_1_is_continued_without_uploading_its_objects_again() {
     assert_eq!(restored.expect_success(&["get", &hash]).stdout, b"later");
     assert_eq!(restored.get_result(&output), b"later result");
 }
+
+#[test]
+fn a_backup_of_format_1_is_pruned() {
+    let fixture = Fixture::extract();
+    let object_file_count = fixture.bucket.list_files("objects/").len();
+    let successor = fixture.restore_cluster(&[URL, "--take-over"]);
+    successor.expect_success(&["backup", "prune", "--keep", "0s"]);
+    successor.kill_all_nodes();
+    assert!(fixture.bucket.list_files("objects/").len() <= object_file_count - 2);
+    assert!(fixture.bucket.list_files("manifests/").len() < 10);
+    assert_eq!(fixture.bucket.list_files("summaries/"), [""; 0]);
+    fixture.check_contents(&fixture.restore_cluster(&[URL]));
+}
