@@ -285,6 +285,45 @@ def test_computation_writes_only_the_deferred_values_of_the_call(
     xr.testing.assert_equal(load_store(path), SERIES + 1)
 
 
+@pytest.mark.parametrize("kind", ["dataset", "group", "tree"])
+def test_computation_keeps_a_store_whose_labels_changed(
+    lazy: xr.Dataset, tmp_path: Path, kind: str
+) -> None:
+    item = xr.DataTree.from_dict({"night": lazy + 1}) if kind == "tree" else lazy + 1
+    options: Any = {"group": "night"} if kind == "group" else {}
+    write = item.to_zarr(path := tmp_path / "output", compute=False, **options)
+    replacement = SERIES.assign_coords(time=SERIES.time.to_numpy()[::-1])
+    replacement.to_zarr(path, mode="w", group=None if kind == "dataset" else "night")
+    files = read_files(path)
+    with pytest.raises(hashfold.ConcurrentWriteError, match="time"):
+        write.compute()
+    assert read_files(path) == files
+
+
+def test_unfilled_template_names_no_computation(lazy: xr.Dataset, tmp_path: Path) -> None:
+    (lazy + 1).to_zarr(tmp_path / "source")
+    source = hashfold.open_dataset(tmp_path / "source")
+    assert "hashfold_computation" in source.tas.attrs
+    write = source.to_zarr(path := tmp_path / "output", compute=False)
+    assert "hashfold_computation" not in load_store(path).tas.attrs
+    write.compute()
+    assert load_store(path).tas.attrs["hashfold_computation"]
+
+
+def test_deferred_netcdf_write_keeps_a_stream_or_a_zarr_store_with_data(
+    lazy: xr.Dataset, tmp_path: Path
+) -> None:
+    SERIES.to_netcdf(tmp_path / "file")
+    SERIES.to_zarr(tmp_path / "store", zarr_format=2)
+    files = read_files(tmp_path)
+    with (tmp_path / "file").open("r+b") as stream:
+        targets: list[Any] = [stream, f"file://{tmp_path}/store#mode=nczarr,file"]
+        for target in targets:
+            with pytest.raises(hashfold.ExistingStoreError, match="Icechunk"):
+                lazy.to_netcdf(target, compute=False)
+    assert read_files(tmp_path) == files
+
+
 @pytest.mark.parametrize("kind", ["lazy", "mixed"])
 def test_new_groups_and_trees_have_templates(lazy: xr.Dataset, tmp_path: Path, kind: str) -> None:
     dataset, names = create_deferred_dataset(lazy, kind), ["first", "second"]

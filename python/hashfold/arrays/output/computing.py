@@ -45,8 +45,11 @@ def label_variables(item: Any, computed: Any, computations: list[str | None]) ->
 
 
 def label_chunks(item: Any) -> Any:
-    """For a template, whose lazy variables are not computed."""
-    return label_variables(item, item, [None] * len(list_variables(item)))
+    """For a template. A lazy variable has no values there, so it names no computation."""
+    template = label_variables(item, item, [None] * len(list_variables(item)))
+    for variable in filter(is_lazy, list_variables(template)):
+        variable.attrs = {x: y for x, y in variable.attrs.items() if x != COMPUTATION_ATTRIBUTE}
+    return template
 
 
 def is_dask_variable(variable: xr.Variable) -> bool:

@@ -138,8 +138,8 @@ def write_netcdf(original: Original, item: Any, /, *args: Any, **options: Any) -
     options = bind_options(original, item, *args, **options)
     key = "filepath" if isinstance(item, xr.DataTree) else "path"
     path = find_local_file(options.get(key))
-    if path is not None and is_deferred(item, options):
-        templates.check_new_file(path)
+    if is_deferred(item, options):
+        templates.check_new_netcdf(options.get(key))
     computed = compute_object(item, compute_into_memory)
 
     def write_file(target: Any, **overrides: Any) -> Any:
@@ -153,7 +153,7 @@ def write_netcdf(original: Original, item: Any, /, *args: Any, **options: Any) -
             return write_file(path)
     with stage_files([path], keeps_contents=options.get("mode", "w") != "w") as [staged_path]:
         if is_deferred(item, options):
-            templates.check_new_file(path)
+            templates.check_new_path(path)
         write_file(staged_path, compute=True)
     return create_result(options, None)
 
@@ -199,8 +199,8 @@ def write_netcdf_files(original: Original, datasets: Any, *args: Any, **options:
         return original(datasets, *args, **options)
     options = bind_options(original, datasets, *args, **options)
     if any(is_deferred(item, options) for item in datasets if isinstance(item, xr.Dataset)):
-        for path in filter(None, map(find_local_file, options["paths"])):
-            templates.check_new_file(path)
+        for target in options["paths"]:
+            templates.check_new_netcdf(target)
     computed = [
         compute_into_memory(item) if isinstance(item, xr.Dataset) else item for item in datasets
     ]
@@ -219,8 +219,8 @@ def write_one_of_netcdf_files(original: Original, item: Any, /, *args: Any, **op
         return original(item, *args, **options)
     options = bind_options(original, item, *args, **options)
     target, _ = options.pop("path_or_file"), options.pop("multifile")
-    if is_deferred(item, options) and (path := find_local_file(target)):
-        templates.check_new_file(path)
+    if is_deferred(item, options):
+        templates.check_new_netcdf(target)
     item.to_netcdf(target, **options | {"compute": True})
     return ArrayWriter(), SimpleNamespace(close=lambda: None, sync=lambda: None)
 
