@@ -15,7 +15,6 @@ A write to a new view of such an array, or to one in a returned tuple, was lost.
 | Return a read-only copy | `labels[labels < 0] = 0` would fail. |
 | Replace the array in its owner | libsvm and other compiled code would refuse it afterwards. |
 
-**What remains.** Storing a value beyond 32 bits in such an array fails the step. SciPy's compiled code needs its `int32` to be the index type, so a result such as that of
-`ndimage.label` is still widened. An installed package sees the libraries' types.
+**What remains.** Storing a value beyond 32 bits in such an array fails the step. SciPy's `int32` results and installed packages had [the same fault](installed-package-has-32-bit-indexes.md).
 
 **Test.** `test_index_array_of_a_library_has_the_width_of_the_client` and `test_write_reaches_the_index_array_that_a_library_holds`.

@@ -1,5 +1,6 @@
 """Functions whose values depend on 64-bit integers, or on floating-point status flags."""
 
+import functools
 import sys
 import warnings
 from collections.abc import Callable
@@ -7,6 +8,9 @@ from typing import Any
 
 import numpy as np
 import pandas as pd
+import scipy.cluster.hierarchy
+import scipy.cluster.vq
+import scipy.linalg
 import scipy.ndimage
 import scipy.optimize
 import scipy.signal
@@ -17,6 +21,7 @@ import scipy.stats
 import xarray as xr
 from numpy import dot
 from numpy import int32 as narrow_integer
+from scipy.ndimage import label
 from sklearn.utils.random import sample_without_replacement
 
 COUNT = 3000
@@ -155,6 +160,21 @@ def add_offsets_in_place(values: Any) -> Any:
 
 def sum_item_sizes(*values: Any) -> int:
     return sum(np.asarray(item).itemsize for item in values)
+
+
+def apply_to_held_indexes(values: Any, function: Callable[[Any], Any]) -> Any:
+    """The dictionary holds the array, so `function` gets the runtime's index type."""
+    properties = find_peak_bases(np.tile(values, 2))
+    return function(properties["left_bases"])
+
+
+def scale_maximum(integers: Any) -> Any:
+    """The product wraps in `int32`, but not in `int64`."""
+    return (np.abs(np.ravel(integers)).max(keepdims=True) * (2**31 - 1) * 3)[0]
+
+
+def create_graph(values: Any) -> Any:
+    return scipy.sparse.csr_array(values[:25].reshape(5, 5))
 
 
 # Each function gets `COUNT` floats, of which the first is 0.
@@ -387,6 +407,49 @@ FUNCTIONS: dict[str, Callable[[Any], Any]] = {
     "downcast of large floats": lambda x: pd.to_numeric(
         pd.Series([3e9, 1.0]), downcast="integer"
     ).sum(),
+}
+INT32_RESULTS: dict[str, Callable[[Any], Any]] = {
+    "label": lambda x: scipy.ndimage.label(x > 2)[0],
+    "imported label": lambda x: label(x > 2)[0],
+    "distances": lambda x: scipy.ndimage.distance_transform_cdt(x > 1),
+    "components": lambda x: scipy.sparse.csgraph.connected_components(np.eye(3))[1],
+    "traversal": lambda x: scipy.sparse.csgraph.breadth_first_order(create_graph(x), 0)[0],
+    "flow": lambda x: scipy.sparse.csgraph.maximum_flow(
+        (create_graph(x) * 9).astype("int32"), 0, 3
+    ).flow.toarray(),
+    "sparse nonzero": lambda x: create_graph(x).nonzero()[0],
+    "sparse nonzero by column": lambda x: create_graph(x).tocsc().nonzero()[0],
+    "sparse counts": lambda x: create_graph(x).count_nonzero(axis=1),
+    "codes of vq": lambda x: scipy.cluster.vq.vq(x[:9], x[:3])[0],
+    "leaves": lambda x: scipy.cluster.hierarchy.leaves_list(
+        scipy.cluster.hierarchy.linkage(x[:9, None])
+    ),
+    "pivots": lambda x: scipy.linalg.qr(x[:9].reshape(3, 3), pivoting=True)[-1],
+    "unique": lambda x: pd.unique(x.astype("int32")),
+    "nullable": lambda x: pd.Series([1, 2], dtype="Int32").to_numpy(),
+    "category codes": lambda x: pd.Categorical(np.arange(40_000)).codes,
+    "level codes": lambda x: pd.MultiIndex.from_arrays([np.arange(40_000)]).codes[0],
+}
+FUNCTIONS |= {
+    f"int32 {name}": lambda x, function=function: scale_maximum(function(x))
+    for name, function in INT32_RESULTS.items()
+}
+HELD_INDEX_FUNCTIONS: dict[str, Callable[[Any], Any]] = {
+    "inner": lambda x: np.inner(x, x),
+    "einsum": lambda x: np.einsum("i,i", x, x),
+    "convolve": lambda x: np.convolve(x, x).max(),
+    "multi_dot": lambda x: np.linalg.multi_dot([x, x]),
+    "lcm.reduce": lambda x: np.lcm.reduce(x[-12::3]),
+    "sparse product": lambda x: (scipy.sparse.csr_array(x[None]) @ x)[0],
+    "filter": lambda x: scipy.ndimage.convolve1d(x, [10**7] * 3).max(),
+    "quotient": lambda x: (x // 2 * 10**9).max(),
+    "remainder": lambda x: (x % np.int16(7) * 10**9).max(),
+    "masked bits": lambda x: ((x & 7) * 10**9).max(),
+    "int32 factor": lambda x: np.int32(10**9) * x[-1],
+}
+FUNCTIONS |= {
+    f"{name} of held indexes": functools.partial(apply_to_held_indexes, function=function)
+    for name, function in HELD_INDEX_FUNCTIONS.items()
 }
 FAILING_FUNCTIONS: dict[str, Callable[[Any], Any]] = {
     "signature": lambda x: np.divmod((x * 1e12).astype("i8"), 1, signature="ll->ll")[0].max(),

@@ -1412,3 +1412,74 @@ def test_unforeseen_optional_import_fails_the_step(series: xr.DataArray, tmp_pat
 def test_runtime_has_its_listed_modules(series: xr.DataArray) -> None:
     names = sorted(runtime.TOP_LEVEL_MODULES)
     assert apply_to_series(lambda _: all(map(importlib.util.find_spec, names)), series) == 1
+
+
+@needs_runtime
+def test_gufunc_gets_a_scalar_argument_in_its_declared_form(series: xr.DataArray) -> None:
+    @numba.guvectorize(["void(float64[:], float64, float64[:], float64[:])"], "(),(),(n)->()")
+    def scale_sum(offset: Any, factor: Any, values: Any, result: Any) -> None:
+        result[0] = offset[0] + factor * values.sum()
+
+    assert apply_to_series(lambda x: scale_sum(1.0, 2.0, np.ones(3)), series) == 7
+
+
+INSTALLED_MODULE = """
+import sys, numpy as np
+def sum_squares(values): return np.inner(order := np.argsort(values), order)
+def wrap_product(values): return (np.full(1, 70000, np.int32) * np.int32(70000))[0]
+def wrap_size(values): return (np.zeros(1, np.uintp) - 1)[0]
+def get_maximum(values): return sys.maxsize
+"""
+
+
+@needs_runtime
+@pytest.mark.usefixtures("isolate_packages")
+@pytest.mark.parametrize("name", ["sum_squares", "wrap_product", "wrap_size", "get_maximum"])
+def test_installed_package_has_the_integer_types_of_the_client(
+    series: xr.DataArray, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, name: str
+) -> None:
+    (metadata := tmp_path / "site-packages/indexlib-1.dist-info").mkdir(parents=True)
+    (metadata / "METADATA").write_text("Name: indexlib\nVersion: 1\n")
+    (metadata / "RECORD").write_text("indexlib.py,,\n")
+    (metadata.parent / "indexlib.py").write_text(INSTALLED_MODULE)
+    sys.path.append(str(metadata.parent))
+    monkeypatch.setattr(packages, "list_distributions", lambda: {"indexlib": ["indexlib"]})
+    hashfold.use_packages("indexlib")
+    function = getattr(importlib.import_module("indexlib"), name)
+    assert apply_to_series(function, series) == float(function(series.to_numpy()))
+
+
+GUARDED_STATEMENT = """
+import importlib.metadata, pandas as pd, xarray as xr
+def probe(_):
+    try:
+        {}
+    except ImportError:
+        return False
+    return True
+"""
+
+
+@needs_runtime
+@pytest.mark.usefixtures("isolate_packages")
+@pytest.mark.parametrize(
+    ("statement", "module_name"),
+    [
+        ("xr.DataArray([1.0]).ffill('dim_0')", "bottleneck"),
+        ("xr.DataArray([1.0]).rank('dim_0')", "bottleneck"),
+        ("pd.DataFrame({'a': [1]}).to_parquet()", "pyarrow"),
+        ("importlib.metadata.version('google-crc32c')", "google_crc32c"),
+        ("import namespacelib.kernels", "namespacelib"),
+        ("import ssl", "ssl"),
+    ],
+)
+def test_caught_import_error_needs_the_acceptance_of_its_module(
+    series: xr.DataArray, tmp_path: Path, statement: str, module_name: str
+) -> None:
+    (tmp_path / "namespacelib").mkdir()
+    (tmp_path / "namespacelib/kernels.py").touch()
+    probe = import_source(tmp_path, "optionlib", GUARDED_STATEMENT.format(statement)).probe
+    with pytest.raises(hashfold.HashfoldError, match=rf"_modules\('{module_name}'\)"):
+        apply_to_series(probe, series)
+    hashfold.accept_missing_modules(module_name)
+    assert apply_to_series(probe, series) == 0

@@ -35,6 +35,10 @@ ARRAY_TYPES = (*NUMPY_TYPES, pd.Series, pd.Index, xr.DataArray, xr.Variable)
 PRODUCT_NAMES = "multiply square power left_shift lcm matmul vecdot matvec vecmat"
 PRODUCT_UFUNCS = {getattr(np, name) for name in PRODUCT_NAMES.split()}
 SUM_UFUNCS = {np.add, np.subtract}
+# For an index and a narrower integer, NumPy selects the loops of these that return `intc`.
+DEMOTING_NAMES = "bitwise_and bitwise_or bitwise_xor divmod floor_divide fmod remainder right_shift"
+DEMOTING_UFUNCS = {getattr(np, name) for name in DEMOTING_NAMES.split()}
+OPERATOR_NAMES = "add and divmod floordiv lshift mod mul or pow rshift sub xor"
 NUMPY_UFUNCS = {item for item in vars(np).values() if isinstance(item, np.ufunc)}
 # No library adds so large an offset to an index, since no array of indexes has that length.
 MIN_WIDE_ADDEND = 2**30
@@ -47,6 +51,11 @@ WIDTH_BUILTINS = {"bytearray", "bytes", "isinstance", "memoryview", "type"}
 WIDTH_FUNCTIONS = {"adler32", "blake2b", "blake2s", "can_cast", "compress", "crc32", "dumps"}
 WIDTH_FUNCTIONS |= {"frombuffer", "iinfo", "md5", "result_type", "sha1", "sha256", "sha512"}
 WIDTH_FUNCTIONS |= {"update", "write"}
+# These functions of the libraries accumulate in the type of their arguments, and write to none.
+ARITHMETIC_NAMES = """accumulate convolve convolve2d correlate correlate2d cross dot einsum inner
+matrix_power multi_dot polymul reduce reduceat tensordot vdot"""
+ARITHMETIC_FUNCTIONS = {*ARITHMETIC_NAMES.split()}
+ARITHMETIC_FUNCTIONS |= {f"{x}_{y}" for x in ("coo", "csc", "csr") for y in ("array", "matrix")}
 # The index arrays of a sparse matrix, which are `int32` on the client too.
 SPARSE_ATTRIBUTES = {"col", "coords", "indices", "indptr", "offsets", "row"}
 DTYPE_LIBRARIES = ("numpy", "pandas", "scipy", "sklearn", "statsmodels", "xarray")
@@ -110,6 +119,20 @@ def call_with_copies(function: Any, /, *arguments: Any, **options: Any) -> Any:
     return function(*map(widen_copy, arguments), **options)
 
 
+def widen_operand(value: Any) -> Any:
+    """Also converts the arrays in a sequence, such as the factors of `multi_dot`."""
+    if type(value) in (list, tuple) and value and isinstance(value[0], np.ndarray):
+        return type(value)(map(widen_operand, value))
+    return widen_indexes(value) if isinstance(value, ARRAY_TYPES) else value
+
+
+def call_with_operands(name: str, function: Any, /, *arguments: Any, **options: Any) -> Any:
+    """A later positional argument may be an output, which must not be copied."""
+    count = len(arguments) if name == "einsum" else 2
+    operands = map(widen_operand, arguments[:count])
+    return call_with_dtypes(name, function, *operands, *arguments[count:], **options)
+
+
 def adapt_function(name: str, function: Any) -> Any:
     """Converts the arguments that depend on the platform, unless `function` is the user's.
 
@@ -124,7 +147,8 @@ def adapt_function(name: str, function: Any) -> Any:
             return function
         return functools.partial(call_with_copies, function)
     if function is functools.partial or is_library_function(function):
-        return functools.partial(call_with_dtypes, name, function)
+        call = call_with_operands if name in ARITHMETIC_FUNCTIONS else call_with_dtypes
+        return functools.partial(call, name, function)
     return function
 
 
@@ -220,7 +244,8 @@ def create_call(function_name: str, *arguments: ast.expr) -> ast.Call:
 def may_need_conversion(node: ast.Call, name: str) -> bool:
     """Whether `adapt_function` could change an argument of this call of the function `name`."""
     keywords = [item.arg for item in node.keywords]
-    if name in LIMIT_MODULES or name in WIDTH_FUNCTIONS or name == "full_like":
+    groups = (LIMIT_MODULES, WIDTH_FUNCTIONS, ARITHMETIC_FUNCTIONS, ["full_like"])
+    if any(name in group for group in groups):
         return True
     if (index := DTYPE_INDEXES.get(name.removesuffix("_like"))) is not None:
         # `None` stands for `**options`.
@@ -335,6 +360,14 @@ def narrow_operand(value: Any) -> Any:
     return value
 
 
+def promote_to_index(value: Any) -> Any:
+    """For an operand beside one of the index type."""
+    if isinstance(value, int):
+        return np.intp(value) if abs(value) <= sys.maxsize else np.int64(value)
+    is_narrow = isinstance(value, NUMPY_TYPES) and np.can_cast(value.dtype, np.intc)
+    return value.astype(np.intp) if is_narrow and not has_index_type(value) else value
+
+
 def wrap_call(original: Any) -> Any:
     def call_ufunc(ufunc: Any, /, *arguments: Any, **options: Any) -> Any:
         if ufunc in PRODUCT_UFUNCS:
@@ -344,6 +377,9 @@ def wrap_call(original: Any) -> Any:
         elif ufunc in SUM_UFUNCS:
             if any(map(has_index_type, arguments)) and any(map(is_wide_addend, arguments[:2])):
                 arguments = (*map(widen_factor, arguments[:2]), *arguments[2:])
+        elif ufunc in DEMOTING_UFUNCS:
+            if any(map(has_index_type, arguments[:2])):
+                arguments = (*map(promote_to_index, arguments[:2]), *arguments[2:])
         elif ufunc not in NUMPY_UFUNCS and (indexes := list_long_operands(ufunc)):
             arguments = tuple(
                 narrow_operand(item) if index in indexes else item
@@ -374,6 +410,24 @@ def wrap_operator(name: str, _: Any) -> Any:
 def wrap_sum_operator(name: str, original: Any) -> Any:
     wide = wrap_operator(name, original)
     return lambda *addends: (wide if any(map(is_wide_addend, addends)) else original)(*addends)
+
+
+def wrap_int32_operator(name: str, original: Any) -> Any:
+    """NumPy gives the result the type of the left scalar, since both have 32 bits."""
+    wide = wrap_operator(name, original)
+    return lambda scalar, other, /, *modulus: (wide if type(other) is np.intp else original)(
+        scalar, other, *modulus
+    )
+
+
+def wrap_output_allocation(original: Any) -> Any:
+    """`scipy.ndimage` allocates by the name of the input's type, which is "int32" for indexes."""
+
+    def allocate_output(output: Any, source: Any, *arguments: Any, **options: Any) -> Any:
+        is_wide = output is None and has_index_type(source) and not options.get("complex_output")
+        return original(np.int64 if is_wide else output, source, *arguments, **options)
+
+    return allocate_output
 
 
 def wrap_sampler(original: Any) -> Any:
@@ -470,6 +524,9 @@ def install_promotions() -> None:
         wrap_attribute(np.intp, name, functools.partial(wrap_operator, name))
     for name in ("__add__", "__radd__", "__sub__", "__rsub__"):
         wrap_attribute(np.intp, name, functools.partial(wrap_sum_operator, name))
+    for name in (f"__{item}__" for item in OPERATOR_NAMES.split()):
+        wrap_attribute(np.intc, name, functools.partial(wrap_int32_operator, name))
+    wrap_attribute(sys.modules["scipy.ndimage._ni_support"], "_get_output", wrap_output_allocation)
     for sampler in (np.random, np.random.RandomState):
         for name in ("geometric", "negative_binomial"):
             wrap_attribute(sampler, name, wrap_sampler)

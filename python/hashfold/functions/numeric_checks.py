@@ -13,6 +13,7 @@ MODULE_NAMES = (
     "wrapping",
     "indexes",
     "narrowing",
+    "int32_results",
     "float_errors",
     "integer_checks",
     "import_checks",
@@ -32,9 +33,11 @@ for name, code in marshal.loads(open("/in/checks", "rb").read()).items():
     exec(code, vars(checks))
 from hashfold.functions.float_errors import install_checks
 from hashfold.functions.indexes import compile_function as compile, install_promotions
+from hashfold.functions.int32_results import install_int32_results
 from hashfold.functions.narrowing import install_narrowing
 install_promotions()
 install_narrowing()
+install_int32_results()
 install_checks()
 """
 

@@ -15,6 +15,7 @@ import warnings
 import zipfile
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
+from pathlib import Path
 from typing import NamedTuple
 
 from hashfold.errors import InvalidInputError, UnsupportedOperationError
@@ -150,6 +151,8 @@ class SourceImports:
         match arguments[0]:
             case ast.Constant(str(module_name)):
                 is_probe = name in PROBE_FUNCTIONS
+                # The name of a distribution has hyphens where that of its module has underscores.
+                module_name = module_name.replace("-", "_")
                 scope.imports.append(Use(self._resolve_name(module_name), is_guarded or is_probe))
             case ast.JoinedStr([ast.Constant(str(prefix)), *_]) if "." in prefix:
                 module_name = self._resolve_name(prefix.rpartition(".")[0] or ".")
@@ -288,6 +291,10 @@ class ImportSearch:
             name in self._owners and scan_module(self._owners[name].archive, name).has_side_effects
         )
 
+    def has_guarded_call(self) -> bool:
+        """Such a call may reach a library's import, which this search does not see."""
+        return bool(self._guarded_calls)
+
     def _visit_scope(self, scope: Scope, is_guarded: bool, importer: str, is_tested: bool) -> None:
         if (scope, is_guarded, is_tested) in self._visits:
             return
@@ -376,9 +383,12 @@ def is_installed(name: str) -> bool:
         )
     if name in sys.modules:
         return sys.modules[name] is not None
-    spec = importlib.util.find_spec(name)
-    # Any directory on `sys.path` would count as a namespace package.
-    return spec is not None and (spec.origin is not None or name in packages.list_distributions())
+    if (spec := importlib.util.find_spec(name)) is None:
+        return False
+    # Any directory on `sys.path` is a namespace package, also one without modules.
+    directories = map(Path, spec.submodule_search_locations or ())
+    has_modules = spec.origin is not None or any(any(x.rglob("*.py")) for x in directories)
+    return has_modules or name in packages.list_distributions()
 
 
 def list_hidden_modules() -> tuple[str, ...]:
@@ -388,8 +398,11 @@ def list_hidden_modules() -> tuple[str, ...]:
 
 def check_optional_imports(
     name: str, script: str, sources: Sequence[str], mounted: Sequence[packages.Package]
-) -> tuple[list[str], tuple[str, ...]]:
-    """Returns the arguments of the `ImportWatcher` in the steps of the function `name`."""
+) -> tuple[list[str], list[str]]:
+    """Returns the modules that the steps of the function `name` may lack, and the checked packages.
+
+    Those are all of `mounted` but the tested packages and the dependencies that only they import.
+    """
     search = search_imports(script, sources, mounted, guards_all=False)
     importers = {
         module_name: importer
@@ -407,9 +420,9 @@ def check_optional_imports(
     search = search_imports(script, sources, mounted, guards_all=True)
     # An accepted name enters the hash only if the code may import it.
     is_named = search.required_importers.__contains__
-    accepted_names = (x for x in _accepted_names if search.has_computed_import or is_named(x))
+    may_import_any = search.has_computed_import or search.has_guarded_call()
+    accepted_names = (x for x in _accepted_names if may_import_any or is_named(x))
     tested = packages.load_packages(item.name for item in mounted if is_tested_package(item))
     unchecked_names = {item.name for item in tested} - search.searched_packages
-    checked_names = (item.name for item in mounted if item.name not in unchecked_names)
-    directories = tuple(f"{packages.MOUNT_DIRECTORY}/{item}/" for item in checked_names)
-    return sorted({*search.optional_importers, *accepted_names}), directories
+    checked_names = [item.name for item in mounted if item.name not in unchecked_names]
+    return sorted({*search.optional_importers, *accepted_names}), checked_names

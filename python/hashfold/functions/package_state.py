@@ -253,7 +253,7 @@ def hide_module(name: str) -> None:
     if parent_name:
         with contextlib.suppress(ImportError):
             vars(importlib.import_module(parent_name)).pop(member_name, None)
-    submodule_names = [item for item in sys.modules if item.startswith(f"{name}.")]
+    submodule_names = [item for item in [*sys.modules] if item.startswith(f"{name}.")]
     sys.modules.update(dict.fromkeys([name, *submodule_names]))  # type: ignore[arg-type]
 
 
@@ -303,7 +303,7 @@ def load_imported_state(
 
 def list_modules(local_packages: list[packages.Package]) -> tuple[str, ...]:
     names = {package.name for package in local_packages}
-    return tuple(sorted(name for name in sys.modules if name.partition(".")[0] in names))
+    return tuple(sorted(name for name in [*sys.modules] if name.partition(".")[0] in names))
 
 
 def import_packages(

@@ -7,7 +7,7 @@ import io
 import os
 import sys
 import zipfile
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import Any, NamedTuple
 from weakref import WeakKeyDictionary
@@ -43,8 +43,8 @@ for path in sorted(pathlib.Path("/out").rglob("*.py")):
     name = str(path).replace("/out", "{MOUNT_DIRECTORY}", 1)
     py_compile.compile(str(path), dfile=name, invalidation_mode=mode, quiet=2)
 """
-# The user's own package gets the client's integer types, as a captured function does.
-LOCAL_COMPILER_SCRIPT = f"""\
+# Gives a package the client's integer types, as a captured function has.
+CHECKED_COMPILER_SCRIPT = f"""\
 {numeric_checks.PROLOGUE}import importlib.machinery, pathlib, py_compile, zipfile
 loader = importlib.machinery.SourceFileLoader
 loader.source_to_code = lambda _, source, path, *arguments, **options: compile(source, path, "exec")
@@ -75,7 +75,7 @@ class Package(NamedTuple):
 
 # By the name of a top-level module, its path or distribution.
 _used_packages: dict[str, Path | str] = {}
-_package_nodes: WeakKeyDictionary[Graph, dict[Package, Node]] = WeakKeyDictionary()
+_package_nodes: WeakKeyDictionary[Graph, dict[tuple[Package, bool], Node]] = WeakKeyDictionary()
 
 
 def create_archive(name: str, files: Mapping[str, Path]) -> bytes:
@@ -238,27 +238,29 @@ def load_packages(names: Iterable[str]) -> list[Package]:
     return sorted(filter(None, packages.values()))
 
 
-def mount_packages(graph: Graph, packages: Iterable[Package]) -> dict[str, Node]:
-    """One step for each package compiles its modules."""
+def mount_packages(
+    graph: Graph, packages: Iterable[Package], checked_names: Collection[str]
+) -> dict[str, Node]:
+    """One step compiles each package. Those in `checked_names` get the client's integer types."""
     nodes, mounts = _package_nodes.setdefault(graph, {}), {}
     for package in packages:
-        if package not in nodes:
-            is_local = is_local_package(package.name)
-            script = LOCAL_COMPILER_SCRIPT if is_local else COMPILER_SCRIPT
+        is_checked = package.name in checked_names
+        if (package, is_checked) not in nodes:
+            script = CHECKED_COMPILER_SCRIPT if is_checked else COMPILER_SCRIPT
             inputs = {
                 "archive": graph.add_bytes(package.archive),
                 "script": graph.add_bytes(script.encode()),
             }
-            if is_local:
+            if is_checked:
                 inputs["checks"] = numeric_checks.add_checks(graph)
             runtime_nodes = runtime.add_runtime(graph)
-            count = sum(other.name == package.name for other in nodes)
-            nodes[package] = graph.add_step(
+            count = sum(other.name == package.name for other, _ in nodes)
+            nodes[package, is_checked] = graph.add_step(
                 runtime_nodes[runtime.INTERPRETER.name],
                 inputs,
                 mounts=runtime.mount_libraries(runtime_nodes),
                 result="directory",
                 name=f"package {package.name}" + (f" #{count + 1}" if count else ""),
             )
-        mounts[f"{MOUNT_DIRECTORY}/{package.name}"] = nodes[package]
+        mounts[f"{MOUNT_DIRECTORY}/{package.name}"] = nodes[package, is_checked]
     return mounts

@@ -31,9 +31,10 @@ class PythonFunction:
         script = capture_value(functools.partial(guest.run_invocation, function), name)
         self._packages = packages.load_packages(script.package_names)
         prologue = packages.PROLOGUE if self._packages else ""
-        absent_names, directories = optional_imports.check_optional_imports(
+        absent_names, self._checked_names = optional_imports.check_optional_imports(
             name, script.text, script.sources, self._packages
         )
+        directories = tuple(f"{packages.MOUNT_DIRECTORY}/{item}/" for item in self._checked_names)
         text = numeric_checks.write_checked_script(
             prologue + script.text, absent_names, directories
         )
@@ -51,10 +52,11 @@ class PythonFunction:
         inputs["types"] = graph.add_bytes(json.dumps(types).encode())
         inputs["checks"] = numeric_checks.add_checks(graph)
         nodes = runtime.add_runtime(graph)
+        mounts = packages.mount_packages(graph, self._packages, self._checked_names)
         step = graph.add_step(
             nodes[runtime.INTERPRETER.name],
             inputs,
-            mounts=runtime.mount_libraries(nodes) | packages.mount_packages(graph, self._packages),
+            mounts=runtime.mount_libraries(nodes) | mounts,
             limits=get_limits() | self._limits,
             result="directory",
             name=f"call of {invocation.name}",

@@ -55,12 +55,15 @@ int8, int16, int32, int64 = (Type(f"int{bits}") for bits in (8, 16, 32, 64))
 uint8, uint16, uint32, uint64 = (Type(f"uint{bits}") for bits in (8, 16, 32, 64))
 
 
-def parse_types(signature: Any) -> list[np.dtype[Any]]:
-    """Those of the result, if the signature has one, and of the parameters."""
+def split_signature(signature: Any) -> list[tuple[str, str]]:
+    """The name and the brackets of the result's type, if there is one, and of each parameter's."""
     if not isinstance(signature, str):
         signature = ", ".join(item.name for item in signature)
-    names = re.findall(r"[a-z]\w*", re.sub(r"\[.*?\]", "", signature))
-    return [np.dtype(name.replace("boolean", "bool")) for name in names if name != "void"]
+    return [item for item in re.findall(r"([a-z]\w*)(\[.*?\])?", signature) if item[0] != "void"]
+
+
+def parse_types(signature: Any) -> list[np.dtype[Any]]:
+    return [np.dtype(name.replace("boolean", "bool")) for name, _ in split_signature(signature)]
 
 
 def select_types(loops: list[list[np.dtype[Any]]], arguments: Sequence[Any]) -> Any:
@@ -307,7 +310,9 @@ def vectorize(signatures: Any = None, **_options: Any) -> Any:
 
 
 def guvectorize(signatures: Any, layout: str, **_options: Any) -> Any:
-    loops = list(map(parse_types, [signatures] if isinstance(signatures, str) else signatures))
+    signatures = [signatures] if isinstance(signatures, str) else signatures
+    loops = list(map(parse_types, signatures))
+    are_arrays = [bool(brackets) for _, brackets in split_signature(signatures[0])]
     input_dims, output_dims = (
         [re.findall(r"\w+", term) for term in re.findall(r"\(.*?\)", side)]
         for side in layout.split("->")
@@ -330,6 +335,11 @@ def guvectorize(signatures: Any, layout: str, **_options: Any) -> Any:
             inputs = [np.broadcast_to(x, shape + core_shapes[i]) for i, x in enumerate(arrays)]
             pairs = list(zip(core_shapes, types, strict=True))[len(inputs) :]
             outputs = [np.zeros(shape + core_shape, dtype) for core_shape, dtype in pairs]
+            # A scalar argument that the signature declares as an array has one element.
+            inputs = [
+                item[..., None] if is_array and not dims else item
+                for item, dims, is_array in zip(inputs, input_dims, are_arrays, strict=False)
+            ]
             # A function assigns a scalar result to index 0.
             views = [item[..., None] if item.ndim == len(shape) else item for item in outputs]
             for index in np.ndindex(shape):
