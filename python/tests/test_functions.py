@@ -1416,7 +1416,9 @@ def test_runtime_has_its_listed_modules(series: xr.DataArray) -> None:
 
 @needs_runtime
 def test_gufunc_gets_a_scalar_argument_in_its_declared_form(series: xr.DataArray) -> None:
-    @numba.guvectorize(["void(float64[:], float64, float64[:], float64[:])"], "(),(),(n)->()")
+    @numba.guvectorize(  # type: ignore[no-untyped-call, untyped-decorator]
+        ["void(float64[:], float64, float64[:], float64[:])"], "(),(),(n)->()"
+    )
     def scale_sum(offset: Any, factor: Any, values: Any, result: Any) -> None:
         result[0] = offset[0] + factor * values.sum()
 

@@ -464,7 +464,14 @@ def describe_numba_function(value: Any) -> tuple[Any, ...] | None:
         return (call_decorator, "vectorize", (signatures,), value._dispatcher.py_func)
     if type(value).__name__ == "GUFunc" and value._frozen:
         codes = [item.replace("->", "") for item in value.types]
-        signatures = [", ".join(pd.api.types.pandas_dtype(c).name for c in item) for item in codes]
+        # A parameter without core dimensions may be declared as a scalar or as an array.
+        suffixes = ["[:]" * hasattr(item, "ndim") for item in value.gufunc_builder._sigs[0].args]
+        signatures = [
+            ", ".join(
+                pd.api.types.pandas_dtype(x).name + y for x, y in zip(item, suffixes, strict=True)
+            )
+            for item in codes
+        ]
         arguments = (signatures, value.signature)
         return (call_decorator, "guvectorize", arguments, value.gufunc_builder.py_func)
     return None
