@@ -183,7 +183,8 @@ fn create_engine(configuration: &Configuration, instance_count: u32) -> Result<A
             threshold_bytes: (configuration.memory.cache_bytes / 2)
                 .min(configuration.memory.step_bytes / 4)
                 .max(MIN_SPILL_THRESHOLD_BYTES),
-            max_threshold_bytes: configuration.memory.step_bytes / 2,
+            // The rest is for allocations that do not spill first, such as directory entries.
+            max_memory_bytes: configuration.memory.step_bytes / 16 * 15,
         }),
         ..defaults
     })?;

@@ -122,7 +122,8 @@ impl Command {
         host: &mut dyn Host,
     ) -> Execution {
         let _float_mode = FloatModeGuard::new();
-        let process = Process::new(request, spill_options, host);
+        let is_cancelled = || slot.is_cancelled();
+        let process = Process::new(request, spill_options, host, &is_cancelled);
         // SAFETY: only the lifetime changes. The process is dropped in this function, also by a
         // panic, and host calls keep no reference outside it.
         let process = unsafe { std::mem::transmute::<Process<'_>, Process<'static>>(process) };

@@ -4,6 +4,7 @@
 //! Every other refusal ends the execution, so that a procedure cannot observe a limit.
 
 use crate::execution::State;
+use crate::process::Process;
 use hashfold_model::{Abort, Limit};
 use wasmtime::{Error, ResourceLimiter, Result};
 
@@ -53,7 +54,10 @@ impl State {
     fn admit_growth(&mut self, growth_bytes: u64) -> Result<bool> {
         self.get_process().resources.instance_bytes += growth_bytes;
         if self.limiter.find_violation().is_none() {
-            self.limiter.refusal = self.get_process().resources.reserve_memory().err();
+            // The growth may have lowered the threshold of the files.
+            let Process { file_system, resources, .. } = self.get_process();
+            let result = file_system.spill_if_due(resources);
+            self.limiter.refusal = result.and_then(|()| resources.reserve_memory()).err();
         }
         self.limiter.find_violation().map_or(Ok(true), |abort| Err(Error::new(abort)))
     }

@@ -76,6 +76,7 @@ impl CallError {
 /// The host, and the meter of everything that passes through it.
 pub struct Resources<'a> {
     pub host: &'a mut dyn Host,
+    pub is_cancelled: &'a dyn Fn() -> bool,
     pub meter: Meter,
     /// Linear memories and tables.
     pub instance_bytes: u64,
@@ -93,19 +94,34 @@ pub struct Resources<'a> {
 }
 
 impl Resources<'_> {
-    /// Asks the host for the memory that has been counted. It may block, and changes no usage figure.
-    pub fn reserve_memory(&mut self) -> Result<(), Abort> {
+    /// The memory of the buffers that are not files, and the memory that is not in buffers.
+    fn count_unspillable_bytes(&self) -> (u64, u64) {
         let [result_bytes, temporary_bytes, metadata_bytes] =
             [Account::Result, Account::Temporary, Account::Metadata]
                 .map(|account| self.meter.get_current_bytes(account));
-        let spilled_bytes = self.file_bytes.saturating_sub(self.spilling.get_threshold_bytes());
-        let buffer_bytes = result_bytes.saturating_add(temporary_bytes) - spilled_bytes
-            + spilled_bytes / SPILLED_MEMORY_DIVISOR;
-        // A buffer has spare capacity, and is copied when it grows.
-        let other_bytes =
-            buffer_bytes.min(HUGE_BUFFER_BYTES) + metadata_bytes + self.instance_bytes;
         let unmetered_bytes = self.unmetered_bytes + self.read_ahead_bytes.load(Ordering::Relaxed);
-        let size_bytes = buffer_bytes.saturating_add(other_bytes + unmetered_bytes);
+        (
+            result_bytes.saturating_add(temporary_bytes) - self.file_bytes,
+            metadata_bytes + self.instance_bytes + unmetered_bytes,
+        )
+    }
+
+    pub fn compute_spill_threshold(&self) -> u64 {
+        let (buffer_bytes, other_bytes) = self.count_unspillable_bytes();
+        self.spilling.compute_threshold_bytes(buffer_bytes.saturating_add(other_bytes))
+    }
+
+    /// Asks the host for the memory that has been counted. It may block, and changes no usage figure.
+    pub fn reserve_memory(&mut self) -> Result<(), Abort> {
+        let (buffer_bytes, other_bytes) = self.count_unspillable_bytes();
+        let resident_bytes = (self.compute_spill_threshold())
+            .max(self.spilling.get_resident_bytes())
+            .min(self.file_bytes);
+        let location_bytes = (self.file_bytes - resident_bytes) / SPILLED_MEMORY_DIVISOR;
+        let buffer_bytes = buffer_bytes + resident_bytes + location_bytes;
+        // A buffer has spare capacity, and is copied when it grows.
+        let size_bytes =
+            buffer_bytes.saturating_add(buffer_bytes.min(HUGE_BUFFER_BYTES) + other_bytes);
         if size_bytes > self.reserved_bytes {
             self.reserved_bytes = self.host.reserve_memory(size_bytes)?;
         }
@@ -243,11 +259,13 @@ impl<'a> Process<'a> {
         request: &Request<'a>,
         spill_options: Option<SpillOptions>,
         host: &'a mut dyn Host,
+        is_cancelled: &'a dyn Fn() -> bool,
     ) -> Self {
         Self {
             application: request.application,
             resources: Resources {
                 host,
+                is_cancelled,
                 meter: Meter::new(request.limits),
                 instance_bytes: 0,
                 file_bytes: 0,

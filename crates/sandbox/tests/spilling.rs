@@ -5,7 +5,7 @@ mod common;
 use bytes::Bytes;
 use common::{SANDBOX, Step, TestHost, create_sandbox, expect_value};
 use hashfold_model::{
-    Abort, CHUNK_BYTES, Execution, Handle, Hash, Host, Limit, Object, Outcome, ResultMode,
+    Abort, CHUNK_BYTES, Engine, Execution, Handle, Hash, Host, Limit, Object, Outcome, ResultMode,
     SpillFile, Tree,
 };
 use hashfold_sandbox::{Sandbox, SandboxOptions, SpillOptions};
@@ -28,6 +28,10 @@ enum Fault {
 struct TestDisk {
     /// The operation with this ordinal has the fault.
     fault: Option<(u64, Fault)>,
+    /// A write that ends beyond this offset finds the disk full.
+    capacity_bytes: Option<u64>,
+    /// The first write cancels group 0 of this sandbox.
+    cancelled_sandbox: Option<Rc<Sandbox>>,
     has_failed: bool,
     operation_count: u64,
     file_count: u64,
@@ -60,6 +64,11 @@ impl SpillFile for TestFile {
         let (mut disk, mut file) = (self.disk.borrow_mut(), self.bytes.borrow_mut());
         disk.begin_operation()?;
         let (start, end) = (offset as usize, offset as usize + bytes.len());
+        if disk.capacity_bytes.is_some_and(|capacity_bytes| end as u64 > capacity_bytes) {
+            disk.has_failed = true;
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        disk.cancelled_sandbox.take().inspect(|sandbox| sandbox.cancel(0));
         let gap = vec![0xff; end.saturating_sub(file.len())];
         file.extend_from_slice(&gap);
         file[start..end].copy_from_slice(bytes);
@@ -134,7 +143,7 @@ impl Host for SpillingHost {
     }
 
     fn reserve_memory(&mut self, size_bytes: u64) -> Result<u64, Abort> {
-        self.reserved_bytes = size_bytes;
+        self.reserved_bytes = self.reserved_bytes.max(size_bytes);
         Ok(size_bytes)
     }
 
@@ -143,18 +152,26 @@ impl Host for SpillingHost {
     }
 }
 
-fn create_spilling_sandbox(threshold_bytes: u64, max_threshold_bytes: u64) -> Sandbox {
-    let spill = Some(SpillOptions { threshold_bytes, max_threshold_bytes });
+fn create_spilling_sandbox(threshold_bytes: u64, max_memory_bytes: u64) -> Sandbox {
+    let spill = Some(SpillOptions { threshold_bytes, max_memory_bytes });
     create_sandbox(SandboxOptions { spill, ..Default::default() })
 }
 
-/// Also checks that no spill file remains, and that the host retains each blob that one stores.
 fn execute_with_disk(
     step: &mut Step,
     sandbox: &Sandbox,
     fault: Option<(u64, Fault)>,
 ) -> (Execution, TestDisk, SpillingHost) {
-    let disk = Rc::new(RefCell::new(TestDisk { fault, ..Default::default() }));
+    execute_on_disk(step, sandbox, TestDisk { fault, ..Default::default() })
+}
+
+/// Also checks that no spill file remains, and that the host retains each blob that one stores.
+fn execute_on_disk(
+    step: &mut Step,
+    sandbox: &Sandbox,
+    disk: TestDisk,
+) -> (Execution, TestDisk, SpillingHost) {
+    let disk = Rc::new(RefCell::new(disk));
     let (inner, retained_blobs) = (step.host.clone(), Vec::new());
     let mut host = SpillingHost { inner, disk: disk.clone(), retained_blobs, reserved_bytes: 0 };
     let execution = step.execute_with_host(sandbox, &mut host);
@@ -258,7 +275,7 @@ fn random_file_operations_keep_their_outcomes_and_usage() {
 
 #[test]
 fn no_threshold_changes_an_outcome_or_the_usage() {
-    let thresholds = [(0, 0), (2000, 2000), (CHUNK_BYTES, 3 * CHUNK_BYTES), (5 << 20, 5 << 20)];
+    let thresholds = [(0, 0), (2000, 2000), (CHUNK_BYTES, 16 * CHUNK_BYTES), (5 << 20, 5 << 20)];
     let sandboxes = thresholds.map(|(initial, max)| create_spilling_sandbox(initial, max));
     let (mut stored_counts, mut limit_count) = ([0; 4], 0);
     for (seed, mut step) in generate_steps() {
@@ -349,8 +366,73 @@ fn random_access_brings_a_spilled_file_back_into_memory() {
         let offset = index * 3 % 8 * CHUNK_BYTES + index;
         step.application.args.extend([format!("seek {offset}"), "put abc".into()]);
     }
-    let sandbox = create_spilling_sandbox(2 << 20, 16 << 20);
+    let sandbox = create_spilling_sandbox(2 << 20, 32 << 20);
     let (execution, disk, _) = execute_with_disk(&mut step, &sandbox, None);
     expect_value(&execution);
     assert!((8 << 20..=32 << 20).contains(&disk.read_bytes), "{} bytes", disk.read_bytes);
+}
+
+#[test]
+fn a_cancellation_stops_a_large_truncation() {
+    let sandbox = Rc::new(create_spilling_sandbox(2 << 20, 2 << 20));
+    let commands = ["write /tmp/a x", "edit /tmp/a", "truncate 100000000"];
+    let mut step = Step::from_procedure("probe", &commands);
+    step.cancellation_group = 0;
+    let disk = TestDisk { cancelled_sandbox: Some(sandbox.clone()), ..Default::default() };
+    let (execution, disk, _) = execute_on_disk(&mut step, &sandbox, disk);
+    assert_eq!(execution.result, Err(Abort::Cancelled));
+    assert!(disk.written_bytes < 4 << 20, "written_bytes = {}", disk.written_bytes);
+}
+
+#[test]
+fn files_that_fit_in_memory_need_no_disk_space() {
+    let (max_memory_bytes, mut failure_count) = (256 << 20, 0);
+    let sandbox = create_spilling_sandbox(CHUNK_BYTES, max_memory_bytes);
+    for (seed, mut step) in generate_steps().step_by(3) {
+        let (expected, _, expected_host) = execute_with_disk(&mut step, &SANDBOX, None);
+        let disk = TestDisk { capacity_bytes: Some(0), ..Default::default() };
+        let (execution, disk, host) = execute_on_disk(&mut step, &sandbox, disk);
+        assert_eq!(execution.result, expected.result, "seed = {seed}");
+        assert_eq!(execution.usage, expected.usage, "seed = {seed}");
+        assert!(host.inner.objects == expected_host.inner.objects, "seed = {seed}");
+        assert!(host.reserved_bytes >= expected.usage.output_bytes, "seed = {seed}");
+        failure_count += u32::from(disk.has_failed);
+    }
+    assert!(failure_count > 10, "failure_count = {failure_count}");
+}
+
+#[test]
+fn a_result_continues_in_memory_when_the_disk_fills() {
+    let mut step = create_directory_step(1, 20_000_000);
+    let expected = step.execute();
+    for (max_memory_bytes, fits_memory) in [(256 << 20, true), (16 << 20, false)] {
+        let disk = TestDisk { capacity_bytes: Some(3 << 20), ..Default::default() };
+        let sandbox = create_spilling_sandbox(CHUNK_BYTES, max_memory_bytes);
+        let (execution, disk, _) = execute_on_disk(&mut step, &sandbox, disk);
+        assert!(disk.has_failed && disk.written_bytes > 0);
+        match fits_memory {
+            true => assert_eq!(
+                (execution.result, execution.usage),
+                (expected.result.clone(), expected.usage)
+            ),
+            false => assert!(matches!(execution.result, Err(Abort::DiskFull { .. }))),
+        }
+    }
+}
+
+#[test]
+fn a_raised_threshold_yields_to_the_linear_memory() {
+    let max_memory_bytes = 64 << 20;
+    let mut step =
+        Step::from_procedure("probe", &["write /tmp/a x", "edit /tmp/a", "truncate 25165824"]);
+    for index in 0..200 {
+        let offset = index % 24 * CHUNK_BYTES;
+        step.application.args.extend([format!("seek {offset}"), "put abc".into()]);
+    }
+    step.application.args.push("fill /tmp/b 48000000".into());
+    let sandbox = create_spilling_sandbox(2 << 20, max_memory_bytes);
+    let (execution, _, host) = execute_with_disk(&mut step, &sandbox, None);
+    expect_value(&execution);
+    assert!(execution.usage.memory_bytes > 40 << 20, "{:?}", execution.usage);
+    assert!(host.reserved_bytes <= max_memory_bytes / 15 * 16, "{} bytes", host.reserved_bytes);
 }

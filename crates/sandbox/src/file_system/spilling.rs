@@ -4,6 +4,7 @@
 //! small object in no file of its own either.
 
 use super::{Content, FileSystem};
+use crate::HUGE_BUFFER_BYTES;
 use crate::process::Resources;
 use hashfold_model::{Abort, CHUNK_BYTES, Host, Map, SpillFile};
 use std::io;
@@ -12,12 +13,15 @@ use std::io;
 pub struct SpillOptions {
     /// The memory for the standard output and the written files of one execution.
     pub threshold_bytes: u64,
-    /// The threshold of an execution that keeps returning to spilled chunks rises up to this.
-    pub max_threshold_bytes: u64,
+    /// The threshold rises if an execution keeps returning to spilled chunks, or the disk is full, as
+    /// long as the execution's whole reservation stays within this.
+    pub max_memory_bytes: u64,
 }
 
 pub struct SpillState {
     options: SpillOptions,
+    /// The memory beyond `threshold_bytes` that the files have asked for.
+    requested_bytes: u64,
     /// The total length of the chunks in memory. It exceeds the threshold by at most two chunks.
     pub(super) resident_bytes: u64,
     pub(super) shared_file: Option<Box<dyn SpillFile>>,
@@ -28,9 +32,10 @@ pub struct SpillState {
 
 impl SpillState {
     pub fn new(options: Option<SpillOptions>) -> Self {
-        let unlimited = SpillOptions { threshold_bytes: u64::MAX, max_threshold_bytes: u64::MAX };
+        let unlimited = SpillOptions { threshold_bytes: u64::MAX, max_memory_bytes: u64::MAX };
         Self {
             options: options.unwrap_or(unlimited),
+            requested_bytes: 0,
             resident_bytes: 0,
             shared_file: None,
             shared_length: 0,
@@ -38,14 +43,22 @@ impl SpillState {
         }
     }
 
-    pub fn get_threshold_bytes(&self) -> u64 {
-        self.options.threshold_bytes
+    /// The threshold of an execution that reserves `other_bytes` besides its files. It falls again
+    /// when those grow.
+    pub fn compute_threshold_bytes(&self, other_bytes: u64) -> u64 {
+        let SpillOptions { threshold_bytes, max_memory_bytes } = self.options;
+        let free_bytes = max_memory_bytes.saturating_sub(other_bytes);
+        let max_bytes = free_bytes - (free_bytes / 2).min(HUGE_BUFFER_BYTES);
+        threshold_bytes.saturating_add(self.requested_bytes).min(max_bytes).max(threshold_bytes)
+    }
+
+    pub fn get_resident_bytes(&self) -> u64 {
+        self.resident_bytes
     }
 
     /// Each random access to a spilled file would otherwise read and hash a whole chunk.
     pub(super) fn raise_threshold(&mut self, byte_count: u64) {
-        let SpillOptions { threshold_bytes, max_threshold_bytes } = &mut self.options;
-        *threshold_bytes += byte_count.min(max_threshold_bytes.saturating_sub(*threshold_bytes));
+        self.requested_bytes = self.requested_bytes.saturating_add(byte_count);
     }
 
     /// Writes `bytes` to the shared file, and returns their offset.
@@ -75,11 +88,45 @@ pub(super) fn convert_error(resources: &Resources<'_>, error: io::Error) -> Abor
     }
 }
 
+/// Returns `abort`, unless the disk is full and a raised threshold holds the resident chunks and
+/// `load_bytes` more.
+pub(super) fn continue_in_memory(
+    resources: &mut Resources<'_>,
+    abort: Abort,
+    load_bytes: u64,
+) -> Result<(), Abort> {
+    resources.spilling.raise_threshold(u64::MAX);
+    let threshold_bytes = resources.compute_spill_threshold();
+    let SpillState { options, resident_bytes, .. } = resources.spilling;
+    let fits_memory =
+        threshold_bytes > options.threshold_bytes && resident_bytes + load_bytes <= threshold_bytes;
+    match abort {
+        Abort::DiskFull { .. } if fits_memory => resources.reserve_memory(),
+        abort => Err(abort),
+    }
+}
+
 impl FileSystem {
+    pub fn spill_if_due(&mut self, resources: &mut Resources<'_>) -> Result<(), Abort> {
+        let threshold_bytes = resources.compute_spill_threshold();
+        if resources.spilling.resident_bytes <= threshold_bytes {
+            return Ok(());
+        }
+        // One host call can write as much as `output_bytes` allows, and executes no fuel check.
+        if (resources.is_cancelled)() {
+            return Err(Abort::Cancelled);
+        }
+        self.spill_files(resources, threshold_bytes)
+            .or_else(|abort| continue_in_memory(resources, abort, 0))
+    }
+
     /// It visits every inode, so it frees at least half of the threshold. Small files go last, since
     /// they are written again when they are stored.
-    pub(super) fn spill_if_due(&mut self, resources: &mut Resources<'_>) -> Result<(), Abort> {
-        let threshold_bytes = resources.spilling.get_threshold_bytes();
+    fn spill_files(
+        &mut self,
+        resources: &mut Resources<'_>,
+        threshold_bytes: u64,
+    ) -> Result<(), Abort> {
         for (limit_bytes, min_size) in
             [(threshold_bytes, CHUNK_BYTES + 1), (threshold_bytes / 2, 1)]
         {

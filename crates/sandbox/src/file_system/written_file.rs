@@ -4,7 +4,7 @@
 //! allocation has a size that the next file reuses, and a chunk can move to the disk on its own.
 //! Nothing here is metered: where a chunk is must not change an outcome or a usage figure.
 
-use super::spilling::convert_error;
+use super::spilling::{continue_in_memory, convert_error};
 use crate::guest_memory::copy_prefix;
 use crate::process::Resources;
 use bytes::Bytes;
@@ -158,7 +158,7 @@ impl WrittenFile {
         Ok(chunk)
     }
 
-    /// Frees the memory of all chunks.
+    /// Frees the memory of all chunks. After an error, the remaining ones are still in memory.
     pub fn spill_chunks(&mut self, resources: &mut Resources<'_>) -> Result<(), Abort> {
         if self.size > CHUNK_BYTES && self.own_file.is_none() {
             let result = resources.host.create_spill_file();
@@ -167,18 +167,18 @@ impl WrittenFile {
             self.load_chunk(resources, 0)?.discard_copy(resources);
         }
         for (index, chunk) in (0..).zip(&mut self.chunks) {
-            let bytes = std::mem::take(&mut chunk.bytes);
-            resources.spilling.resident_bytes -= bytes.len() as u64;
             if chunk.copy.is_none() {
-                let hash = hash_subtree(index, &bytes);
+                let bytes = &chunk.bytes;
+                let hash = hash_subtree(index, bytes);
                 let result = match &self.own_file {
-                    Some(file) => file.write_at(index * CHUNK_BYTES, &bytes).map(|()| None),
-                    None => resources.spilling.write_extent(resources.host, &bytes).map(Some),
+                    Some(file) => file.write_at(index * CHUNK_BYTES, bytes).map(|()| None),
+                    None => resources.spilling.write_extent(resources.host, bytes).map(Some),
                 };
                 let shared_offset = result.map_err(|error| convert_error(resources, error))?;
                 let copy = SpilledCopy { hash, length: bytes.len(), shared_offset };
                 chunk.copy = Some(Box::new(copy));
             }
+            resources.spilling.resident_bytes -= std::mem::take(&mut chunk.bytes).len() as u64;
         }
         Ok(())
     }
@@ -186,11 +186,18 @@ impl WrittenFile {
     /// Passes the bytes to the host. A chunk in the file's own spill file is not read or hashed again.
     pub fn store_blob(mut self, resources: &mut Resources<'_>) -> Result<Handle, Abort> {
         if self.size > CHUNK_BYTES && self.own_file.is_some() {
-            return self.store_own_file(resources);
+            match self.spill_chunks(resources) {
+                Ok(()) => return self.store_own_file(resources),
+                Err(abort) => {
+                    let resident_bytes: usize = self.chunks.iter().map(|c| c.bytes.len()).sum();
+                    continue_in_memory(resources, abort, self.size - resident_bytes as u64)?
+                }
+            }
         }
-        if self.size > 0 {
-            self.load_chunk(resources, 0)?.discard_copy(resources);
+        for index in 0..self.chunks.len() {
+            self.load_chunk(resources, index)?.discard_copy(resources);
         }
+        self.own_file = None;
         resources.spilling.resident_bytes -= self.size;
         // A cache would not account for a buffer's spare capacity.
         let mut chunks = self.chunks.into_iter().map(|c| Bytes::from(c.bytes.into_boxed_slice()));
@@ -200,8 +207,8 @@ impl WrittenFile {
         })
     }
 
-    fn store_own_file(mut self, resources: &mut Resources<'_>) -> Result<Handle, Abort> {
-        self.spill_chunks(resources)?;
+    /// All chunks are spilled.
+    fn store_own_file(self, resources: &mut Resources<'_>) -> Result<Handle, Abort> {
         let copies = self.chunks.iter().filter_map(|chunk| chunk.copy.as_ref());
         let hashes = Bytes::from_iter(copies.flat_map(|copy| copy.hash.0));
         let blob = Handle { kind: Kind::Blob, size: self.size, hash: combine_hashes(&hashes) };

@@ -37,7 +37,7 @@ impl Engine for WasmiEngine {
     fn execute(&self, request: &Request<'_>, host: &mut dyn Host) -> Execution {
         let module = request.arguments[0].get_handle().unwrap();
         let wasm = rules::read_range(&module, 0, module.size, host).unwrap();
-        let mut process = Process::new(request, None, host);
+        let mut process = Process::new(request, None, host, &|| false);
         process.mount_arguments(request.arguments).unwrap();
         // SAFETY: only the lifetime changes, and the process is dropped in this function.
         let process = unsafe { std::mem::transmute::<Process<'_>, Process<'static>>(process) };
