@@ -1,5 +1,7 @@
 # Spreading a hot object
 
+The trees of this entry now carry only objects of one chunk. [Downloads](downloads.md) have replaced them for larger blobs.
+
 ## Problem
 
 Thousands of steps read one reference set. If every node pulls it from the three holders, the time

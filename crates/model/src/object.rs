@@ -99,11 +99,17 @@ impl Object {
 
     /// A blob of several `chunks` in separate allocations. Each but the last has [`CHUNK_BYTES`].
     pub fn from_chunks(chunks: Arc<[Bytes]>) -> Self {
+        let hashes = (0..).zip(&*chunks).flat_map(|(index, chunk)| hash_subtree(index, chunk).0);
+        Self::from_verified_chunks(chunks.clone(), hashes.collect())
+    }
+
+    /// Like [`Self::from_chunks`], if the caller has verified each chunk against its entry in the
+    /// concatenated `hashes`.
+    pub fn from_verified_chunks(chunks: Arc<[Bytes]>, hashes: Arc<[u8]>) -> Self {
         let size: u64 = chunks.iter().map(|chunk| chunk.len() as u64).sum();
         assert!(size > CHUNK_BYTES && chunks.len() as u64 == size.div_ceil(CHUNK_BYTES));
         assert!(chunks[..chunks.len() - 1].iter().all(|chunk| chunk.len() as u64 == CHUNK_BYTES));
-        let hashes: Arc<[u8]> =
-            (0..).zip(&*chunks).flat_map(|(index, chunk)| hash_subtree(index, chunk).0).collect();
+        assert!(hashes.len() == 32 * chunks.len());
         let handle = Handle { kind: Kind::Blob, size, hash: combine_hashes(&hashes) };
         let body = Body::Chunked(Box::new(ChunkedBody { chunks, concatenation: OnceLock::new() }));
         Self { handle, body, chunk_hashes: Some(hashes) }
@@ -117,9 +123,7 @@ impl Object {
         Self::from_valid_bytes(Kind::Thunk, 0, thunk.encode().into())
     }
 
-    /// A blob of several chunks, each of which the caller has verified against its entry in the
-    /// concatenated `chunk_hashes`.
-    pub fn from_verified_chunks(bytes: Bytes, chunk_hashes: Arc<[u8]>) -> Self {
+    fn from_hashed_bytes(bytes: Bytes, chunk_hashes: Arc<[u8]>) -> Self {
         let size = bytes.len() as u64;
         assert!(size > CHUNK_BYTES && chunk_hashes.len() as u64 == 32 * size.div_ceil(CHUNK_BYTES));
         let handle = Handle { kind: Kind::Blob, size, hash: combine_hashes(&chunk_hashes) };
@@ -130,7 +134,7 @@ impl Object {
         if kind == Kind::Blob && size > CHUNK_BYTES {
             let chunks = (0..).zip(bytes.chunks(CHUNK_BYTES as usize));
             let hashes = chunks.flat_map(|(index, chunk)| hash_subtree(index, chunk).0).collect();
-            return Self::from_verified_chunks(bytes, hashes);
+            return Self::from_hashed_bytes(bytes, hashes);
         }
         let handle = Handle { kind, size, hash: kind.hash_bytes(&bytes) };
         Self { handle, body: Body::Contiguous(bytes), chunk_hashes: None }

@@ -31,7 +31,7 @@ pub use records::{TableId, count_object_records};
 pub use repair::{Availability, RepairTracker};
 pub use slow_nodes::SpeedMonitor;
 pub use stripes::remove_stop_check_marker;
-pub use transfer::{ObjectLoader, TransferMeter};
+pub use transfer::{BlobReader, Caching, ChunkWait, ObjectLoader, ReadPredictor, TransferMeter};
 pub use types::{
     DamageLog, Effort, ExpectedBlob, FaultReporter, GrantedObject, Health, LocateError, Missing,
     PersistError, PolicySource, QuotaError, ReadBarrier, ReplicationOptions, StoreError,
@@ -349,10 +349,9 @@ impl Replication {
         self.begin_foreground_work().fetch_closures(objects, meter).await
     }
 
-    /// The hashes of `tree` and of what it reaches through the trees that can be fetched.
-    pub async fn list_closure(&self, tree: Location, meter: &TransferMeter) -> Vec<Hash> {
-        let closure = self.begin_foreground_work().expand_closure(vec![tree], meter).await;
-        closure.objects.iter().map(|object| object.handle.hash).collect()
+    /// `tree` and what it reaches through the trees that can be fetched.
+    pub async fn list_closure(&self, tree: Location, meter: &TransferMeter) -> Vec<Location> {
+        self.begin_foreground_work().expand_closure(vec![tree], meter).await.objects
     }
 
     /// Those of `hashes` that no other node admits to having, and that no stripe decodes.
@@ -383,8 +382,8 @@ impl Replication {
         self.begin_foreground_work().fetch_by_hash(hash, hints, meter).await
     }
 
-    /// Returns verified bytes of `blob`, cut at its end. Only the covering chunks move, with
-    /// read-ahead when consecutive calls are sequential. Reads aligned to chunks are not copied.
+    /// Returns verified bytes of `blob`, cut at its end. Only the covering chunks move, and a range
+    /// within one chunk is not copied. [`Self::open_blob`] also reads ahead.
     pub async fn read_range(
         &self,
         blob: &Location,

@@ -220,13 +220,11 @@ pub enum Content {
     Length(u64),
 }
 
-/// Waits for the chunk if the receiver is downloading the blob at a depth below `depth`.
+/// Refused unless the receiver has the chunk now, in a whole or a partial copy.
 #[derive(Serialize, Deserialize)]
 pub struct ReadChunk {
     pub hash: Hash,
     pub index: u64,
-    /// The reader's [`TreePosition::depth`].
-    pub depth: u32,
 }
 
 impl Rpc for ReadChunk {

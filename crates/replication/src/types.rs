@@ -21,7 +21,7 @@ pub struct ReplicationOptions {
     /// The pause between two verifications of all local durable copies.
     pub scrub_interval: Duration,
     /// Makes every reader pull from a holder, which saves a redirect but overloads the holders of
-    /// a hot object. Turn it on only to measure broadcast trees (`journal/transfers.md`).
+    /// a hot object. Turn it on only to measure forwarding (`journal/transfers.md`).
     pub pulls_from_holders: bool,
     /// `None` is safe only if the node's view is never outdated.
     pub read_barrier: Option<ReadBarrier>,

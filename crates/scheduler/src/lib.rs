@@ -51,7 +51,7 @@ pub use progress::{
 };
 pub use queue::{
     Arrival, Completion, Delivery, Departure, Effects, Fetch, MAX_HANDOVER_INLINE_BYTES, Occupancy,
-    ProducedValue, Queue, QueueData, QueueOptions, QueueSnapshot, RunStepId, Task,
+    ProducedValue, Queue, QueueData, QueueOptions, QueueSnapshot, ReadSite, RunStepId, Task,
 };
 pub use shipped_operation::ShippedOperation;
 pub use slot_shares::{ClassLoad, JobClass, SlotShares};

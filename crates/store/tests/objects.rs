@@ -318,7 +318,7 @@ async fn blobs_of_every_size_class_are_streamed_and_transferred_by_verified_chun
             assert!(writer.write_chunk(index, vec![0; chunk.len().max(1)].into()).is_err());
             if size > 0 {
                 writer.write_chunk(index, chunk.clone()).unwrap();
-                writer.wait_for_chunk(index).await;
+                assert!(writer.has_chunk(index));
                 assert_eq!(writer.read_chunk(index).unwrap(), Some(chunk));
             }
         }

@@ -65,6 +65,8 @@ struct State {
     /// For each crashed node, the clients that its reset did not reach.
     uninformed_clients: Map<NodeIndex, Vec<Address>>,
     limited_links: Map<NodeIndex, LimitedLink>,
+    /// The rate of one bulk connection, and when each becomes idle.
+    limited_connections: Option<(u32, Map<[NodeIndex; 2], Instant>)>,
     next_process_id: u64,
     event_count: u64,
     trace_digest: u64,
@@ -115,6 +117,7 @@ impl SimulatedNetwork {
             stalled_links: Set::default(),
             uninformed_clients: Map::default(),
             limited_links: Map::default(),
+            limited_connections: None,
             next_process_id: 0,
             event_count: 0,
             trace_digest: 0,
@@ -186,6 +189,12 @@ impl SimulatedNetwork {
         self.state.lock().limited_links.insert(node, link);
     }
 
+    /// Limits the bulk packets from each node to each other one, until `heal`. Each packet then arrives
+    /// once all its limits have passed it, so that a slow sender does not occupy its receiver's link.
+    pub fn limit_connections(&self, bytes_per_second: u32) {
+        self.state.lock().limited_connections = Some((bytes_per_second, Map::default()));
+    }
+
     /// Ends every partition, isolation and limit. The conditions stay.
     pub fn heal(&self) {
         let mut state = self.state.lock();
@@ -194,6 +203,7 @@ impl SimulatedNetwork {
         state.blocked_methods.clear();
         state.stalled_links.clear();
         state.limited_links.clear();
+        state.limited_connections = None;
     }
 
     /// The running nodes that `node` has connected to, or that have connected to it.
@@ -269,6 +279,25 @@ impl State {
     /// Returns the time that `event` takes on the limited links of its sender and its receiver.
     fn occupy_links(&mut self, nodes: [NodeIndex; 2], event: &Event) -> Duration {
         let (mut time, now) = (Instant::now(), Instant::now());
+        if let (Event::Packet(Lane::Bulk, packet), Some((connection_rate, idle_times))) =
+            (event, &mut self.limited_connections)
+        {
+            let mut occupy = |idle_time: &mut Instant, bytes_per_second: u32| {
+                let duration = Duration::from_secs(packet.body.len() as u64) / bytes_per_second;
+                *idle_time = now.max(*idle_time) + duration;
+                time = time.max(*idle_time);
+            };
+            // Small packets overtake large ones.
+            if packet.body.len() > 1024 {
+                occupy(idle_times.entry(nodes).or_insert(now), *connection_rate);
+                for (direction, node) in nodes.iter().enumerate() {
+                    if let Some(link) = self.limited_links.get_mut(node) {
+                        occupy(&mut link.idle_times[direction], link.bytes_per_second);
+                    }
+                }
+            }
+            return time - now;
+        }
         for (direction, node) in nodes.iter().enumerate() {
             if let (Event::Packet(lane, packet), Some(link)) =
                 (event, self.limited_links.get_mut(node))

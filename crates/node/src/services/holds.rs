@@ -6,6 +6,7 @@
 
 use super::AwaitReservation;
 use hashfold_model::{NodeIndex, NodeList};
+use hashfold_replication::BlobReader;
 use hashfold_scheduler::{RemotePin, RunId};
 use hashfold_store::PinGuard;
 use parking_lot::Mutex;
@@ -23,6 +24,10 @@ enum Reason {
     /// Counts the state of a finished nested run.
     Memory {
         _reservation: AwaitReservation,
+    },
+    /// Keeps the chunks that a suspended execution has read.
+    Chunks {
+        _reader: Box<BlobReader>,
     },
     /// For a value that consists of others.
     All(Vec<Hold>),
@@ -60,6 +65,12 @@ impl From<AwaitReservation> for Hold {
     }
 }
 
+impl From<BlobReader> for Hold {
+    fn from(reader: BlobReader) -> Self {
+        Self(Arc::new(Reason::Chunks { _reader: Box::new(reader) }))
+    }
+}
+
 impl FromIterator<Hold> for Hold {
     fn from_iter<I: IntoIterator<Item = Hold>>(holds: I) -> Self {
         Self(Arc::new(Reason::All(holds.into_iter().collect())))
@@ -69,7 +80,7 @@ impl FromIterator<Hold> for Hold {
 impl Drop for Reason {
     fn drop(&mut self) {
         match self {
-            Self::Pin(_) | Self::Memory { .. } => {}
+            Self::Pin(_) | Self::Memory { .. } | Self::Chunks { .. } => {}
             Self::Remote(release, sender) => {
                 drop(release.take().map(|release| sender.send(release)))
             }

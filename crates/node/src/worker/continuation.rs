@@ -4,6 +4,7 @@ use super::execution::Continuation;
 use super::lookups::{Hit, Miss};
 use super::recording::CompletedStep;
 use super::relocation::{Destination, RelocationRequest};
+use super::remote_reads::SuspendedRead;
 use super::running::count_timeouts;
 use super::{Task, Worker};
 use crate::coordinator::{Evaluated, NestedRequest};
@@ -42,6 +43,7 @@ pub(super) enum Suspension {
     /// The current reduction is long, and may be memoized.
     Lookup,
     Fetch(Handle),
+    Read(SuspendedRead),
     /// The current reduction needs this code of the module.
     Compilation(Handle, CodeVariant),
     /// The current reduction reads large awaited values from other nodes.
@@ -239,6 +241,10 @@ impl Worker {
             }
             Suspension::Compilation(module, code) => {
                 self.prepare_code(task, continuation.locate_object(task, module), code).await;
+            }
+            Suspension::Read(read) => {
+                let reader = read.wait_for_arrival().await.map_err(|e| Stop::Missing(e.0))?;
+                continuation.holds.push((Hash::default(), reader.into()));
             }
             Suspension::Fetch(handle) => {
                 continuation.fetch_count += 1;

@@ -299,6 +299,7 @@ impl Worker {
         let earlier_origin = find_origin();
         host.begin_reduction();
         let execution = rules::reduce(&reduction, &*self.engine, host);
+        host.end_reduction();
         let interruption = host.interruption.take();
         let continuation = &mut *host.continuation;
         continuation.usage = execution.usage;

@@ -3,14 +3,15 @@
 use super::chunk_reader::{ChunkReader, ChunkRequest};
 use super::continuation::Suspension;
 use super::execution::{Continuation, Ending};
-use super::read_ahead::{ArgumentReadAhead, list_next_blobs};
+use super::read_ahead::ArgumentReadAhead;
 use super::relocation::ReplayEstimate;
+use super::remote_reads::{ReadContext, RemoteReads};
 use super::rereads::ReadPolicy;
 use super::{Task, Worker};
 use crate::types::Stop;
 use bytes::Bytes;
-use futures::future::{BoxFuture, FutureExt};
-use hashfold_model::{Abort, Handle, Hash, Host, Kind, Map, Object, Outcome, Tree, Value};
+use futures::future::FutureExt;
+use hashfold_model::{Abort, Handle, Hash, Host, Kind, Map, Object, Outcome, Set, Tree, Value};
 use hashfold_scheduler::AbortReason;
 use hashfold_store::{CHUNK_BYTES, is_large_blob};
 use std::{sync::Arc, time::Duration};
@@ -18,20 +19,6 @@ use tokio::time::Instant;
 
 /// An instance that awaits thunks for longer than this is discarded, and replayed later.
 const INSTANCE_RETENTION: Duration = Duration::from_secs(10);
-/// Sequential reads of a remote blob double their window up to this size.
-const MAX_WINDOW_BYTES: u64 = 16 * CHUNK_BYTES;
-/// A step may read several remote blobs in turn.
-const MAX_STREAM_COUNT: usize = 8;
-/// One connection seldom fills a link, so this many arguments are requested at once.
-const NEXT_ARGUMENT_COUNT: usize = 5;
-
-/// Verified bytes of a remote blob, and the request for the bytes after them.
-struct Stream {
-    blob: Hash,
-    offset: u64,
-    window: Bytes,
-    read_ahead: Option<BoxFuture<'static, Option<Bytes>>>,
-}
 
 pub(super) struct NodeHost<'a> {
     worker: &'a Worker,
@@ -47,7 +34,7 @@ pub(super) struct NodeHost<'a> {
     replay: ReplayEstimate,
     /// When the current reduction began, moved later by the time that it has been blocked since.
     reduction_start: Instant,
-    streams: Vec<Stream>,
+    remote_reads: RemoteReads,
     chunks: ChunkReader,
     read_policies: Map<Hash, ReadPolicy>,
     arguments: Option<ArgumentReadAhead>,
@@ -105,12 +92,16 @@ impl<'a> NodeHost<'a> {
             data_wait_time: Duration::ZERO,
             replay: ReplayEstimate::default(),
             reduction_start: Instant::now(),
-            streams: Vec::new(),
+            remote_reads: RemoteReads::default(),
             chunks: ChunkReader::default(),
             read_policies: Map::default(),
             // The simulation cannot block an execution.
             arguments: ArgumentReadAhead::new(task).filter(|_| !worker.tasks.is_simulated()),
         }
+    }
+
+    pub fn end_reduction(&mut self) {
+        self.remote_reads.finish_reads(self.task);
     }
 
     pub fn begin_reduction(&mut self) {
@@ -127,10 +118,29 @@ impl<'a> NodeHost<'a> {
         Err(Abort::Suspended)
     }
 
-    /// A tree may name objects that the step received by reference or awaited.
+    /// A tree may name objects that the step received by reference or awaited, or that it streamed.
     pub fn may_reach_remote_objects(&self, result: &Handle) -> bool {
-        let has_references = self.task.values.iter().any(|v| !matches!(v, Value::Object(_)));
-        result.kind == Kind::Tree && (has_references || !self.continuation.locations.is_empty())
+        let has_references = || self.task.values.iter().any(|v| !matches!(v, Value::Object(_)));
+        result.kind == Kind::Tree
+            && (has_references()
+                || !self.continuation.locations.is_empty()
+                || self.task.has_remote_input && !self.is_closure_local(result))
+    }
+
+    fn is_closure_local(&self, tree: &Handle) -> bool {
+        let (mut trees, mut visited_hashes) = (vec![*tree], Set::default());
+        while let Some(tree) = trees.pop() {
+            let Ok(tree) = LocalHost(self.worker).read_tree(&tree) else { return false };
+            let handles = tree.entries().iter().map(|entry| entry.handle);
+            for handle in handles.filter(|handle| visited_hashes.insert(handle.hash)) {
+                if handle.kind == Kind::Tree {
+                    trees.push(handle);
+                } else if self.worker.store.find_handle(&handle.hash).is_none() {
+                    return false;
+                }
+            }
+        }
+        true
     }
 
     fn block_on<T: Send + 'static>(
@@ -161,34 +171,6 @@ impl<'a> NodeHost<'a> {
             self.interruption = Some(Ending::Stopped(Stop::Missing(object.hash)));
         }
         result.flatten().ok_or(Abort::MissingObject(*object))
-    }
-
-    fn request_range(
-        &self,
-        blob: &Handle,
-        offset: u64,
-        length: u64,
-    ) -> BoxFuture<'static, Option<Bytes>> {
-        let location = self.continuation.locate_object(self.task, *blob);
-        let (replication, meter) = (self.worker.replication.clone(), self.task.run.meter.clone());
-        let length = length.min(blob.size - offset);
-        let request =
-            async move { replication.read_range(&location, offset, length, &meter).await };
-        self.worker.tasks.spawn_with_result(request).map(|result| result?.ok()).boxed()
-    }
-
-    /// Requests the starts of the arguments after `blob`, which a wide reduce reads next.
-    fn read_ahead_next_arguments(&mut self, blob: &Handle) {
-        let Continuation { operation, values, .. } = &*self.continuation;
-        for next in list_next_blobs(operation, values, blob, NEXT_ARGUMENT_COUNT) {
-            if self.worker.store.find_handle(&next.hash).is_none()
-                && self.streams.iter().all(|stream| stream.blob != next.hash)
-            {
-                let read_ahead = Some(self.request_range(&next, 0, MAX_WINDOW_BYTES / 2));
-                let (blob, window) = (next.hash, Bytes::new());
-                self.streams.push(Stream { blob, offset: 0, window, read_ahead });
-            }
-        }
     }
 
     /// The bytes of `blob` from `offset`, if it is a small argument that was read ahead.
@@ -230,62 +212,74 @@ impl<'a> NodeHost<'a> {
         Ok(self.chunks.finish_read(self.worker, &request, awaited))
     }
 
-    fn stream_blob(
+    fn set_awaiting_chunk(&self, is_awaiting: bool) {
+        let mut state = self.worker.state.lock();
+        state.executions.get_mut(self.cancellation_group).stalls.set_awaiting_chunk(is_awaiting);
+    }
+
+    fn split_reads(&mut self) -> (&mut RemoteReads, ReadContext<'_>) {
+        let (worker, task, continuation) = (self.worker, self.task, &*self.continuation);
+        (&mut self.remote_reads, ReadContext { worker, task, continuation })
+    }
+
+    fn read_large_blob(
         &mut self,
         blob: &Handle,
         offset: u64,
         length_hint: u64,
     ) -> Result<Bytes, Abort> {
+        let (reads, context) = self.split_reads();
+        let is_new_chunk = reads.record_read(context, blob, offset, length_hint);
+        let has_reader = reads.has_reader(blob);
+        if !has_reader && let Some(bytes) = self.read_local_chunk(blob, offset, length_hint)? {
+            return Ok(bytes);
+        }
+        let is_simulated = self.worker.tasks.is_simulated();
+        if is_new_chunk {
+            let length = match has_reader {
+                // A replay forgets how much the execution has read.
+                _ if is_simulated => blob.size,
+                true => CHUNK_BYTES,
+                false => length_hint,
+            };
+            self.check_relocation(blob, length.min(blob.size - offset))?;
+        }
+        loop {
+            let (reads, context) = self.split_reads();
+            let wait = match reads.get_reader(context, blob).try_read(offset, length_hint) {
+                Ok(bytes) => {
+                    if offset + bytes.len() as u64 == blob.size && reads.has_read_whole(blob) {
+                        reads.close_reader(blob);
+                    }
+                    return Ok(bytes);
+                }
+                Err(wait) => wait,
+            };
+            if is_simulated {
+                let read = reads.suspend_read(context, blob, offset);
+                self.interruption = read.map(|read| Ending::Suspended(Suspension::Read(read)));
+                return Err(Abort::MissingObject(*blob));
+            }
+            let earlier_time = self.data_wait_time;
+            self.set_awaiting_chunk(true);
+            let result = self.wait_for_data(blob, wait.wait_for_arrival().map(Result::ok));
+            self.set_awaiting_chunk(false);
+            self.remote_reads.add_wait_time(self.data_wait_time - earlier_time);
+            result?;
+        }
+    }
+
+    /// The whole of a `blob` of one chunk that is not in the store.
+    fn fetch_small_blob(&mut self, blob: &Handle) -> Result<Bytes, Abort> {
+        self.check_relocation(blob, blob.size)?;
         if self.worker.tasks.is_simulated() {
-            // The whole blob would be fetched before a replay.
-            self.check_relocation(blob, blob.size)?;
             return Err(Abort::MissingObject(*blob));
         }
-        let position = self.streams.iter().position(|stream| stream.blob == blob.hash);
-        let mut previous = position.map(|position| self.streams.remove(position));
-        let stream = match previous.take_if(|stream| stream.contains(offset)) {
-            Some(stream) => stream,
-            None => {
-                let previous = previous.filter(|stream| stream.get_end() == offset);
-                let is_sequential = previous.is_some();
-                // A window ends on a chunk boundary, since whole chunks move anyway.
-                let end =
-                    (offset + length_hint.clamp(1, MAX_WINDOW_BYTES)).next_multiple_of(CHUNK_BYTES);
-                let window_bytes = previous.as_ref().map_or(0, |stream| stream.window.len() as u64);
-                self.check_relocation(blob, window_bytes.max(length_hint).min(blob.size - offset))?;
-                let request = (previous.and_then(|stream| stream.read_ahead))
-                    .unwrap_or_else(|| self.request_range(blob, offset, end - offset));
-                let window = self.wait_for_data(blob, request)?;
-                let mut stream = Stream { blob: blob.hash, offset, window, read_ahead: None };
-                let is_selection = self.continuation.find_procedure().is_none();
-                if stream.get_end() == blob.size && (offset > 0 || is_sequential) {
-                    self.read_ahead_next_arguments(blob);
-                } else if stream.get_end() < blob.size && is_sequential && !is_selection {
-                    let length = (2 * stream.window.len() as u64).next_multiple_of(CHUNK_BYTES);
-                    let length = length.min(MAX_WINDOW_BYTES);
-                    stream.read_ahead = Some(self.request_range(blob, stream.get_end(), length));
-                }
-                stream
-            }
-        };
-        let bytes = stream.window.slice((offset - stream.offset) as usize..);
-        self.streams.push(stream);
-        while self.streams.len() > MAX_STREAM_COUNT {
-            let earlier = &self.streams[..self.streams.len() - 1];
-            let ended = earlier.iter().position(|stream| stream.read_ahead.is_none());
-            self.streams.remove(ended.unwrap_or(0));
-        }
-        Ok(bytes)
-    }
-}
-
-impl Stream {
-    fn get_end(&self) -> u64 {
-        self.offset + self.window.len() as u64
-    }
-
-    fn contains(&self, offset: u64) -> bool {
-        (self.offset..self.get_end()).contains(&offset)
+        let location = self.continuation.locate_object(self.task, *blob);
+        let (replication, meter) = (self.worker.replication.clone(), self.task.run.meter.clone());
+        self.wait_for_data(blob, async move {
+            replication.read_range(&location, 0, CHUNK_BYTES, &meter).await.ok()
+        })
     }
 }
 
@@ -294,16 +288,18 @@ impl Host for NodeHost<'_> {
         if let Some(bytes) = self.read_small_argument(blob, offset) {
             return Ok(bytes);
         }
-        let local_bytes = match is_large_blob(blob) {
-            true => self.read_local_chunk(blob, offset, length_hint)?,
-            false => (self.worker.read_small_input(self.task, blob))
-                .map(|bytes| bytes.slice(bytes.len().min(offset as usize)..)),
+        if is_large_blob(blob) {
+            return self.read_large_blob(blob, offset, length_hint);
+        }
+        let bytes = match self.worker.read_small_input(self.task, blob) {
+            Some(bytes) => bytes,
+            None => self.fetch_small_blob(blob)?,
         };
-        local_bytes.map_or_else(|| self.stream_blob(blob, offset, length_hint), Ok)
+        Ok(bytes.slice(bytes.len().min(offset as usize)..))
     }
 
     fn read_tree(&mut self, tree: &Handle) -> Result<Arc<Tree>, Abort> {
-        LocalHost(self.worker).read_tree(tree).or_else(|_| {
+        let decoded = LocalHost(self.worker).read_tree(tree).or_else(|_| {
             self.continuation.holds.push((tree.hash, self.worker.store.pin(tree.hash).into()));
             let location = self.continuation.locate_object(self.task, *tree);
             let (replication, meter) =
@@ -312,7 +308,8 @@ impl Host for NodeHost<'_> {
                 replication.fetch_objects(vec![location], &meter).await.pop()?.ok()
             })?;
             LocalHost(self.worker).read_tree(tree)
-        })
+        });
+        decoded.inspect(|decoded| self.remote_reads.record_tree(decoded, tree))
     }
 
     fn store_object(&mut self, object: Object) -> Result<(), Abort> {

@@ -21,10 +21,12 @@ mod lookups;
 mod memory;
 mod precompilation;
 mod read_ahead;
+mod read_history;
 mod recording;
 mod releases;
 mod relocation;
 mod remote_pins;
+mod remote_reads;
 mod reporting;
 mod rereads;
 mod running;
@@ -373,6 +375,7 @@ impl Worker {
         state.update_slot_shares();
         state.preempt_for_waiting_step();
         state.preempt_for_heavier_class();
+        state.stream_inputs_if_idle(self.options.count_spare_threads());
         let queue = state.queue.poll_effects(state.count_free_slots());
         self.wake_slot(state);
         if std::mem::take(&mut state.wakes_recorder) {

@@ -34,7 +34,7 @@ pub(super) struct ArgumentReadAhead {
 }
 
 /// Arguments are sorted by path, but a procedure reads `/in/2` before `/in/10`.
-fn compute_reading_key(path: &str) -> (&str, usize, &str) {
+pub(super) fn compute_reading_key(path: &str) -> (&str, usize, &str) {
     let stem = path.trim_end_matches(|character: char| character.is_ascii_digit());
     (stem, path.len(), path)
 }
@@ -65,11 +65,24 @@ pub(super) fn list_next_blobs(
     count: usize,
 ) -> Vec<Handle> {
     let blobs = iterate_blobs(operation, values);
-    let first = blobs.clone().find(|(_, _, handle)| handle == blob);
-    let find_next = |(key, ..): &(_, usize, Handle)| {
-        blobs.clone().filter(|entry| entry.0 > *key).min_by_key(|entry| entry.0)
+    let Some((key, ..)) = blobs.clone().find(|(_, _, handle)| handle == blob) else {
+        return Vec::new();
     };
-    std::iter::successors(first, find_next).skip(1).take(count).map(|entry| entry.2).collect()
+    select_first_blobs(blobs.filter(|entry| entry.0 > key).map(|entry| (entry.0, entry.2)), count)
+}
+
+/// The `count` blobs with the lowest keys, in their order.
+pub(super) fn select_first_blobs(
+    blobs: impl Iterator<Item = (impl Ord, Handle)>,
+    count: usize,
+) -> Vec<Handle> {
+    let mut blobs = Vec::from_iter(blobs);
+    if blobs.len() > count {
+        blobs.select_nth_unstable(count);
+        blobs.truncate(count);
+    }
+    blobs.sort_unstable();
+    blobs.into_iter().map(|(_, handle)| handle).collect()
 }
 
 impl ArgumentReadAhead {

@@ -35,7 +35,7 @@ pub(super) fn create_reread_budget(options: &NodeOptions) -> Arc<Semaphore> {
 }
 
 /// The unfinished readers of `blob` on this node, and whether it has many readers in the graph.
-fn count_readers(task: &Task, blob: &Handle) -> (u32, bool) {
+pub(super) fn count_readers(task: &Task, blob: &Handle) -> (u32, bool) {
     let reread = task.reread_blobs.iter().find(|(hash, ..)| *hash == blob.hash);
     reread.map_or((1, false), |entry| (entry.1, entry.2))
 }

@@ -57,6 +57,7 @@ pub(crate) struct WorkerJob {
     pub(super) thunk_count: AtomicU64,
     pub(super) thunk_cache: Arc<ThunkCache>,
     pub(super) rereads: super::rereads::Rereads,
+    pub(super) read_history: super::read_history::ReadHistory,
     /// Each finished step of the description has a read guard until it is reported.
     pub(super) unreported_steps: Arc<tokio::sync::RwLock<()>>,
 }

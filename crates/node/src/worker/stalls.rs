@@ -1,7 +1,7 @@
 //! Finds the executions that this node delays, so that idle workers can copy them.
 //!
 //! A step's time is unknown, so a long execution shows nothing. Its *stalls* do: the time in which its
-//! thread waits for a core, for the disk or for remote bytes, or in which the whole process is stopped.
+//! thread waits for a core, for the disk or for a small remote object, or in which the whole process is stopped.
 
 use crate::processor::ThreadClock;
 use std::time::Duration;
@@ -21,6 +21,7 @@ pub(super) struct Stalls {
     pub clock: Option<ThreadClock>,
     /// The time of the previous check, and the clock's value then. A short step never reads its clock.
     previous_reading: Option<(Instant, Duration)>,
+    is_awaiting_chunk: bool,
     count: u32,
     time: Duration,
 }
@@ -29,7 +30,8 @@ impl Stalls {
     /// Adds the stall since the previous check. `lateness` is that of the node's timer, which also
     /// shows the pauses of a virtual machine that its CPU clocks count as running.
     pub fn measure_stall(&mut self, lateness: Duration) {
-        let reading = self.clock.as_ref().and_then(|clock| Some((Instant::now(), clock()?)));
+        let clock = self.clock.as_ref().filter(|_| !self.is_awaiting_chunk);
+        let reading = clock.and_then(|clock| Some((Instant::now(), clock()?)));
         let previous_reading = std::mem::replace(&mut self.previous_reading, reading);
         let idle_time = reading.zip(previous_reading).map(|(current, previous)| {
             (current.0 - previous.0).saturating_sub(current.1.saturating_sub(previous.1))
@@ -48,6 +50,13 @@ impl Stalls {
     /// Ignores the time until the next check, in which a copy would wait as well.
     pub fn skip_interval(&mut self) {
         self.previous_reading = None;
+    }
+
+    /// A wait for a download is no stall: a copy would download the blob again from the same sources.
+    /// A node whose own link is slow becomes an outlier.
+    pub fn set_awaiting_chunk(&mut self, is_awaiting: bool) {
+        self.is_awaiting_chunk = is_awaiting;
+        self.skip_interval();
     }
 
     /// Whether the execution, which started `elapsed` ago, is worth a copy. On an outlier, even the
@@ -82,6 +91,18 @@ mod tests {
                 "{cpu_percent}%"
             );
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_wait_for_a_download_makes_no_straggler() {
+        let clock: ThreadClock = Arc::new(|| Some(Duration::ZERO));
+        let mut stalls = Stalls { clock: Some(clock), ..Stalls::default() };
+        stalls.set_awaiting_chunk(true);
+        for _ in 0..100 {
+            tokio::time::sleep(STALL_CHECK_INTERVAL).await;
+            stalls.measure_stall(Duration::ZERO);
+        }
+        assert!(!stalls.is_straggler(100 * STALL_CHECK_INTERVAL, false));
     }
 
     #[test]

@@ -252,12 +252,9 @@ impl State {
         position: Position,
     ) -> Offer {
         let handle = location.stripe.handle;
-        if self.store.find_handle(&handle.hash).is_none()
-            && self.store.has_space_for(handle.size)
-            && let Some(reader) = self.open_stripe(location).await
-            && let Ok(writer) = self.store.create_blob_writer(Some(reader.chunk_hashes.clone()))
-        {
-            self.receive_stripe(&reader, &writer, &TransferMeter::default()).await;
+        if self.store.find_handle(&handle.hash).is_none() && self.store.has_space_for(handle.size) {
+            let blob = Location { handle, holders: Default::default() };
+            Box::pin(self.download_blob(&blob, Some(location), &TransferMeter::default())).await;
         }
         Offer::from_nodes(handle, position, smallvec![self.local_index])
     }

@@ -16,7 +16,6 @@ declare_rpcs! {
     226: FindParts => Vec<Parts>,
     227: ReadShardHashes => Bytes,
     228: ReadCell => Cell,
-    229: JoinBroadcast => crate::messages::TreePosition,
     232: CacheBlob => (),
     233: RequestReconciliation => (),
 }
@@ -76,13 +75,6 @@ pub struct ReadCell {
     pub row: u64,
     /// The reply has these bytes of the cell, and the checksum of all.
     pub range: Range<u64>,
-}
-
-/// Adds the sender to the blob's broadcast tree, whose source is the stripe. The reply is its
-/// position.
-#[derive(Serialize, Deserialize)]
-pub struct JoinBroadcast {
-    pub handle: Handle,
 }
 
 /// Makes the receiver fetch the blob into its cache, in the background.

@@ -15,6 +15,7 @@ mod reader;
 mod reconciliation;
 mod sender;
 mod server;
+mod source;
 mod survey;
 mod triggers;
 mod upload;
@@ -22,6 +23,7 @@ mod upload;
 pub use backups::{StopCheckMarker, remove_stop_check_marker};
 pub use queue::StripeStatus;
 pub use reader::StripeReader;
+pub use source::StripeSource;
 pub use survey::StripeSurvey;
 
 use crate::objects::{Grant, ObjectRecord};

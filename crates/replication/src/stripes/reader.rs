@@ -1,29 +1,26 @@
 //! Reads a blob from its shards. A read decodes only if a data shard is absent or slow.
 
-use super::messages::{JoinBroadcast, ReadCell, ReadShardHashes};
-use super::{StripeLocation, StripeSurvey, coding, select_prompt_home, server};
+use super::messages::{ReadCell, ReadShardHashes};
+use super::{StripeLocation, StripeSurvey, coding, server};
 use crate::TransferMeter;
-use crate::messages::TreePosition;
-use crate::state::{State, log_storage_error};
+use crate::state::State;
 use bytes::Bytes;
-use futures::stream::{self, FuturesUnordered};
+use futures::stream::FuturesUnordered;
 use futures::{StreamExt, future::join_all};
 use hashfold_model::{CHUNK_BYTES, NodeIndex, Stripe};
-use hashfold_store::{BlobWriter, Cell, ChunkHashes, Retention};
+use hashfold_store::{Cell, ChunkHashes};
 use parking_lot::Mutex;
 use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-const ROWS_IN_FLIGHT: usize = 2;
 /// A source is slow once it has taken this long, and `SLOWNESS_FACTOR` times as long as the others.
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(200);
 const SLOWNESS_FACTOR: u32 = 3;
-/// Decoding one chunk moves a whole row, so such a read waits this many times longer.
+/// Decoding one chunk of a full row moves many times its bytes, so such a read waits this many times longer.
 const CHUNK_HEDGE_FACTOR: u32 = 3;
 /// Assumed until a read has completed.
 const INITIAL_LATENCY: Duration = Duration::from_millis(500);
 const AVOIDANCE_DURATION: Duration = Duration::from_secs(10);
-const JOINING_TIMEOUT: Duration = Duration::from_secs(1);
 /// A call's timeout must cover the cells that are queued on the link ahead of it.
 const QUEUED_CELL_COUNT: u64 = 96;
 
@@ -39,7 +36,7 @@ pub struct StripeReader {
     /// By shard index.
     sources: Mutex<BTreeMap<u8, ShardSource>>,
     /// A moving average over the cells that have arrived.
-    latency: Mutex<Duration>,
+    latency: Mutex<Option<Duration>>,
 }
 
 fn create_sources(nodes: Vec<Option<NodeIndex>>) -> impl Iterator<Item = (u8, ShardSource)> {
@@ -48,6 +45,13 @@ fn create_sources(nodes: Vec<Option<NodeIndex>>) -> impl Iterator<Item = (u8, Sh
 }
 
 impl StripeReader {
+    /// For a caller that has the verified `chunk_hashes` already.
+    pub(super) fn new(location: &StripeLocation, chunk_hashes: ChunkHashes) -> Self {
+        let nodes = location.holders.iter().copied().map(Some).collect();
+        let sources = Mutex::new(create_sources(nodes).collect());
+        Self { stripe: location.stripe, chunk_hashes, sources, latency: Mutex::default() }
+    }
+
     fn avoid_source(&self, index: u8) {
         let mut sources = self.sources.lock();
         sources.entry(index).and_modify(|source| source.failed_at = Some(Instant::now()));
@@ -91,14 +95,28 @@ impl State {
                 break hashes;
             }
         };
-        let (sources, latency) = (Mutex::new(sources), Mutex::new(INITIAL_LATENCY));
+        let (sources, latency) = (Mutex::new(sources), Mutex::default());
         Some(StripeReader { stripe, chunk_hashes, sources, latency })
     }
 
-    fn is_source_avoided(&self, ShardSource { node, failed_at }: ShardSource) -> bool {
+    pub(super) fn is_shard_node_prompt(&self, node: NodeIndex) -> bool {
         let is_live = self.view.borrow().is_up(node) && self.transport.is_reachable(node);
+        node == self.local_index || is_live && !self.list_slow_nodes().contains(&node)
+    }
+
+    fn is_source_avoided(&self, ShardSource { node, failed_at }: ShardSource) -> bool {
         failed_at.is_some_and(|time| time.elapsed() < AVOIDANCE_DURATION)
-            || node != self.local_index && (!is_live || self.list_slow_nodes().contains(&node))
+            || !self.is_shard_node_prompt(node)
+    }
+
+    /// The source of the shard at `index`, unless it is avoided.
+    pub(super) fn find_prompt_shard_node(
+        &self,
+        reader: &StripeReader,
+        index: u8,
+    ) -> Option<NodeIndex> {
+        let source = *reader.sources.lock().get(&index)?;
+        (!self.is_source_avoided(source)).then_some(source.node)
     }
 
     /// The shards whose sources may answer, best first.
@@ -126,9 +144,10 @@ impl State {
             server::handle_read_cell(self.clone(), node, request).await
         } else {
             self.call(node, request, size_bytes).await.inspect(|cell| {
-                self.transfers.count_received_bytes(meter, cell.bytes.len());
+                self.transfers.record_reply(node, started_at, cell.bytes.len(), meter);
                 let mut latency = reader.latency.lock();
-                *latency = (3 * *latency + started_at.elapsed()) / 4;
+                let elapsed = started_at.elapsed();
+                *latency = Some((3 * latency.unwrap_or(elapsed) + elapsed) / 4);
             })
         };
         if cell.is_none() {
@@ -205,76 +224,46 @@ impl State {
         meter: &TransferMeter,
     ) -> Option<Bytes> {
         let cell_bytes = reader.stripe.get_cell_bytes(row);
-        let delay =
-            CHUNK_HEDGE_FACTOR * MIN_HEDGE_DELAY.max(SLOWNESS_FACTOR * *reader.latency.lock());
+        let factor = if cell_bytes > CHUNK_BYTES / 2 { CHUNK_HEDGE_FACTOR } else { 1 };
+        // The other reads measure the latency meanwhile.
+        let wait_until_late = async || {
+            let (started_at, get_latency) = (Instant::now(), || *reader.latency.lock());
+            while started_at.elapsed() / factor
+                < MIN_HEDGE_DELAY.max(SLOWNESS_FACTOR * get_latency().unwrap_or(INITIAL_LATENCY))
+            {
+                sleep(MIN_HEDGE_DELAY).await;
+            }
+        };
         let mut reads = Vec::new();
         for index in (range.start / cell_bytes) as u8..range.end.div_ceil(cell_bytes) as u8 {
-            reader.sources.lock().get(&index).filter(|source| !self.is_source_avoided(**source))?;
+            self.find_prompt_shard_node(reader, index)?;
             let start = u64::from(index) * cell_bytes;
             let part = range.start.saturating_sub(start)..cell_bytes.min(range.end - start);
             reads.push(async move {
-                let read = timeout(delay, self.read_cell(reader, (index, row), Some(part), meter));
-                Some(read.await.inspect_err(|_| reader.avoid_source(index)).ok()??.bytes)
+                tokio::select! {
+                    biased;
+                    cell = self.read_cell(reader, (index, row), Some(part), meter) => Some(cell?.bytes),
+                    () = wait_until_late() => {
+                        reader.avoid_source(index);
+                        None
+                    }
+                }
             });
         }
         let mut parts: Vec<Bytes> = join_all(reads).await.into_iter().collect::<Option<_>>()?;
         if parts.len() == 1 { parts.pop() } else { Some(parts.concat().into()) }
     }
 
-    /// Returns the chunk at `index`, which the caller must verify.
-    pub async fn read_striped_chunk(
+    /// Like [`Self::read_data_cells`], for the chunk at `index`, which the caller must verify.
+    pub(super) async fn read_data_chunk(
         self: &Arc<Self>,
         reader: &StripeReader,
         index: u64,
         meter: &TransferMeter,
     ) -> Option<Bytes> {
         let data_count = u64::from(reader.stripe.code.data_count);
-        let (row, offset) = (index / data_count, index % data_count);
-        let length = CHUNK_BYTES.min(reader.stripe.handle.size - index * CHUNK_BYTES);
-        let range = offset * CHUNK_BYTES..offset * CHUNK_BYTES + length;
-        if let Some(chunk) = self.read_data_cells(reader, row, range, meter).await {
-            return Some(chunk);
-        }
-        let _permit = self.stripes.reading_permits.acquire().await;
-        self.read_row(reader, row, meter).await?.into_iter().nth(offset as usize)
-    }
-
-    /// Adds the chunks that `writer` lacks, which verifies them, and puts the blob into the cache.
-    pub async fn receive_stripe(
-        self: &Arc<Self>,
-        reader: &StripeReader,
-        writer: &BlobWriter,
-        meter: &TransferMeter,
-    ) -> Option<()> {
-        let receive_row = |row: u64| async move {
-            let (indexes, writer) = (reader.stripe.list_row_chunks(row), writer.clone());
-            if indexes.clone().all(|index| writer.has_chunk(index)) {
-                return Some(());
-            }
-            let _permit = self.stripes.reading_permits.acquire().await;
-            let mut chunks = indexes.zip(self.read_row(reader, row, meter).await?);
-            let write =
-                move || chunks.try_for_each(|(index, bytes)| writer.write_chunk(index, bytes));
-            log_storage_error(self.tasks.run_blocking(write).await)
-        };
-        let mut rows = stream::iter(0..reader.stripe.count_rows())
-            .map(receive_row)
-            .buffer_unordered(ROWS_IN_FLIGHT);
-        while let Some(result) = rows.next().await {
-            result?;
-        }
-        let finished = writer.finish(Some(reader.stripe.handle.hash), Retention::Cached).await;
-        log_storage_error(finished).map(drop)
-    }
-
-    /// The earlier readers that can forward the blob, nearest first. Thousands of readers would
-    /// otherwise share the links of the data shards.
-    pub async fn join_broadcast(&self, stripe: &Stripe) -> TreePosition {
-        let (view, slow_nodes) = (self.get_view(), self.list_slow_nodes());
-        let Some(home) = select_prompt_home(&view, &slow_nodes, stripe) else {
-            return TreePosition::default();
-        };
-        let call = self.call(home, JoinBroadcast { handle: stripe.handle }, 0);
-        timeout(JOINING_TIMEOUT, call).await.ok().flatten().unwrap_or_default()
+        let (row, start) = (index / data_count, index % data_count * CHUNK_BYTES);
+        let length = CHUNK_BYTES.min(reader.stripe.handle.size.checked_sub(index * CHUNK_BYTES)?);
+        self.read_data_cells(reader, row, start..start + length, meter).await
     }
 }

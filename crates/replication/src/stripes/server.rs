@@ -3,7 +3,6 @@
 use super::StripeStatus;
 use super::messages::*;
 use crate::TransferMeter;
-use crate::messages::TreePosition;
 use crate::objects::UploadWriter;
 use crate::state::{State, log_storage_error};
 use bytes::Bytes;
@@ -18,7 +17,6 @@ pub fn register_handlers(state: &Arc<State>) {
     state.serve(handle_find_parts);
     state.serve(handle_read_hashes);
     state.serve(handle_read_cell);
-    state.serve(handle_join_broadcast);
     state.serve(handle_cache_blob);
     state.serve(handle_reconciliation_request);
 }
@@ -116,14 +114,6 @@ pub async fn handle_read_cell(
         state.transfers.sent_bytes.add_bytes(bytes.len());
     }
     Some(Cell { checksum, bytes })
-}
-
-async fn handle_join_broadcast(
-    state: Arc<State>,
-    reader: NodeIndex,
-    JoinBroadcast { handle }: JoinBroadcast,
-) -> Option<TreePosition> {
-    Some(state.add_broadcast_reader(handle.hash, handle.size, reader))
 }
 
 async fn handle_cache_blob(

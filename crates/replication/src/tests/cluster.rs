@@ -42,6 +42,7 @@ pub struct TestCluster {
     pub nodes: Vec<TestNode>,
     pub conflicts: Arc<ConflictLog>,
     pub options: ReplicationOptions,
+    store_options: ObjectStoreOptions,
     view: watch::Sender<Arc<ClusterView>>,
     started_at: tokio::time::Instant,
 }
@@ -52,12 +53,21 @@ impl TestCluster {
     }
 
     pub fn start_with_options(node_count: u32, options: ReplicationOptions) -> Self {
+        Self::start_with_stores(node_count, options, ObjectStoreOptions::default())
+    }
+
+    pub fn start_with_stores(
+        node_count: u32,
+        options: ReplicationOptions,
+        store_options: ObjectStoreOptions,
+    ) -> Self {
         let members = (0..node_count).map(Member::new_voter).collect();
         let mut cluster = Self {
             network: SimulatedNetwork::new(options.seed),
             nodes: Vec::new(),
             conflicts: Arc::default(),
             options,
+            store_options,
             view: watch::Sender::new(Arc::new(ClusterView::new(1, members))),
             started_at: tokio::time::Instant::now(),
         };
@@ -85,8 +95,7 @@ impl TestCluster {
         self.options.seed += 1;
         self.options.start_time_ms = self.read_clock_ms();
         let tasks = Tasks::simulated();
-        let store =
-            ObjectStore::open(Arc::new(disk.clone()), ObjectStoreOptions::default(), &tasks);
+        let store = ObjectStore::open(Arc::new(disk.clone()), self.store_options.clone(), &tasks);
         let store = Arc::new(store.unwrap());
         let replication = Replication::start(
             self.options.clone(),

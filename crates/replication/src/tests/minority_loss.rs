@@ -11,6 +11,7 @@ use tokio::time::sleep;
 const CLUSTER_SIZE: u32 = 200;
 const READ_OBJECTS: u16 = 220;
 const FIND_OBJECTS: u16 = 222;
+const READ_CHUNK: u16 = 271;
 
 fn count_requests(replication: &Replication, method: u16) -> u64 {
     let counts = replication.state.transport.list_method_counts();
@@ -90,8 +91,13 @@ async fn count_copies_of_busy_node(failed_holder_count: usize) -> u64 {
 
 #[tokio::test(start_paused = true)]
 async fn a_reader_is_not_redirected_to_earlier_readers_that_are_down() {
+    assert_eq!(count_requests_after_loss(100_000, READ_OBJECTS).await, 1);
+    assert_eq!(count_requests_after_loss(8 << 20, READ_CHUNK).await, 8);
+}
+
+async fn count_requests_after_loss(size_bytes: usize, method: u16) -> u64 {
     let cluster = TestCluster::start(5);
-    let (blob, meter) = (create_blob(0, 8 << 20), TransferMeter::default());
+    let (blob, meter) = (create_blob(0, size_bytes), TransferMeter::default());
     cluster.get_node(0).store.insert_cached(blob.clone());
     let fetch = |reader| {
         cluster.get_replication(reader).fetch_objects(vec![create_location(&blob, &[0])], &meter)
@@ -105,9 +111,9 @@ async fn a_reader_is_not_redirected_to_earlier_readers_that_are_down() {
     }
     cluster.get_node(4).store.remove_objects(&[blob.handle().hash]).unwrap();
 
-    let initial_count = count_requests(cluster.get_replication(4), READ_OBJECTS);
+    let initial_count = count_requests(cluster.get_replication(4), method);
     assert_eq!(fetch(4).await, [Ok(())]);
-    assert_eq!(count_requests(cluster.get_replication(4), READ_OBJECTS) - initial_count, 1);
+    count_requests(cluster.get_replication(4), method) - initial_count
 }
 
 #[tokio::test(start_paused = true)]

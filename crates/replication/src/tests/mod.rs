@@ -2,6 +2,7 @@
 
 mod cluster;
 mod collection;
+mod downloads;
 mod fast_reads;
 mod faults;
 mod incarnations;

@@ -127,22 +127,29 @@ async fn pulling_from_holders_sends_every_copy_from_the_holder() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_chain_resumes_after_a_forwarder_dies() {
-    const CRASHED: NodeIndex = 2;
+async fn a_broadcast_resumes_after_a_forwarder_dies() {
     let (cluster, blob) = (TestCluster::start(6), create_blob(0, 40 << 20));
     let crash_forwarder = async {
-        while cluster.get_replication(CRASHED).get_health().sent_bytes < 10 << 20 {
-            sleep(Duration::from_millis(1)).await;
+        let has_forwarded =
+            |node: &NodeIndex| cluster.get_replication(*node).get_health().sent_bytes >= 10 << 20;
+        loop {
+            match (1..6).find(has_forwarded) {
+                Some(node) => {
+                    cluster.crash_node(node);
+                    return node;
+                }
+                None => sleep(Duration::from_millis(1)).await,
+            }
         }
-        cluster.crash_node(CRASHED);
     };
-    let (results, ()) = tokio::join!(fetch_everywhere(&cluster, &blob), crash_forwarder);
-    assert_eq!(results, [Some(Ok(())), None, Some(Ok(())), Some(Ok(())), Some(Ok(()))]);
-    for index in [1, 3, 4, 5] {
+    let (results, crashed) = tokio::join!(fetch_everywhere(&cluster, &blob), crash_forwarder);
+    for index in (1..6).filter(|index| *index != crashed) {
+        assert_eq!(results[index as usize - 1], Some(Ok(())));
         assert!(cluster.get_replication(index).get_health().received_bytes <= 46 << 20);
         cluster.assert_fetchable(index, &blob).await;
     }
-    assert_eq!(list_sent_copy_counts(&cluster, &blob)[0], 1);
+    // A chunk of which the crashed node was the first reader is sent to its two children too.
+    assert!(list_sent_copy_counts(&cluster, &blob)[0] <= 3);
 }
 
 #[tokio::test(start_paused = true)]
@@ -164,27 +171,6 @@ async fn a_range_moves_only_its_chunks() {
         sleep(Duration::from_secs(1)).await;
         assert_eq!(meter.get_byte_count(), expected_bytes, "offset {offset}");
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_sequential_reader_gets_read_ahead_and_survives_its_source() {
-    let (cluster, blob) = (TestCluster::start(5), create_blob(0, 30 << 20));
-    [1, 2].iter().for_each(|index| cluster.get_node(*index).store.insert_cached(blob.clone()));
-    let (location, meter) = (create_location(&blob, &[1]), TransferMeter::default());
-    for (index, expected) in (0..).zip(blob.bytes().chunks(300_000)) {
-        let bytes = cluster
-            .get_replication(0)
-            .read_range(&location, index * 300_000, 300_000, &meter)
-            .await;
-        assert!(bytes.unwrap() == expected, "read {index}");
-        if index == 30 {
-            sleep(Duration::from_secs(1)).await;
-            assert_eq!(meter.get_byte_count(), 17 << 20);
-            cluster.crash_node(1);
-        }
-    }
-    assert!(meter.get_byte_count() <= 32 << 20, "{}", meter.get_byte_count());
-    assert!(cluster.get_node(0).store.find_handle(&blob.handle().hash).is_none());
 }
 
 #[tokio::test(start_paused = true)]
@@ -385,7 +371,9 @@ async fn only_the_child_of_a_slow_forwarder_bypasses_it_for_a_short_object() {
         let durations = join_all((1..6).map(|node| measure_fetch(&cluster, &blob, node, 0))).await;
         assert!(durations[2..].iter().all(|time| time.as_secs() < 2), "{durations:?}");
         let copy_counts = list_sent_copy_counts(&cluster, &blob);
-        assert_eq!(copy_counts[3..], [1, 1, 0]);
+        // A large blob has no fixed tree.
+        assert!(size_bytes > 1 << 20 || copy_counts[3..] == [1, 1, 0], "{copy_counts:?}");
+        assert!(copy_counts[0] <= 2, "{copy_counts:?}");
     }
 }
 

@@ -1,6 +1,6 @@
 //! Searches for objects in three stages: the caller's hints, the object records, and every node.
 
-use super::forwarding::ROOT_DEPTH;
+use super::forwarding::{BLOCKED_DEPTH, ROOT_DEPTH};
 use super::{Download, DownloadEntry, Progress, TransferMeter};
 use crate::messages::ReadMode;
 use crate::objects::ObjectRecord;
@@ -71,6 +71,7 @@ impl State {
             let receiver = match self.transfers.downloads.lock().entry(handle.hash) {
                 Entry::Occupied(mut entry) => {
                     if !holders.is_empty() {
+                        self.add_blob_holders(&handle.hash, &holders);
                         entry.get_mut().added_sources = holders;
                     }
                     entry.get().progress.clone()
@@ -205,22 +206,31 @@ impl State {
     ) -> Vec<Download> {
         let (blobs, small_objects): (Vec<_>, Vec<_>) =
             downloads.into_iter().partition(|download| is_large_blob(&download.handle));
-        let blobs: FuturesUnordered<_> =
-            blobs.into_iter().map(|blob| self.download_blob(blob, meter)).collect();
+        let download_blobs = |blobs: Vec<Download>| {
+            let finish = |blob| self.finish_large_download(blob, None, meter);
+            blobs.into_iter().map(finish).collect::<FuturesUnordered<_>>().count()
+        };
         let download_others = async {
-            let mut failed = Vec::new();
-            for download in self.download_small_objects(small_objects, meter).await {
-                if is_large_blob(&download.handle) {
-                    failed.extend(Box::pin(self.download_blob(download, meter)).await);
-                } else {
-                    failed.push(download);
-                }
-            }
+            let mut failed = self.download_small_objects(small_objects, meter).await;
+            download_blobs(failed.extract_if(.., |d| is_large_blob(&d.handle)).collect()).await;
             failed
         };
-        let (failed_blobs, mut failed) = futures::join!(blobs.collect::<Vec<_>>(), download_others);
-        failed.extend(failed_blobs.into_iter().flatten());
-        failed
+        futures::join!(download_blobs(blobs), download_others).1
+    }
+
+    /// The download of a large blob searches for further sources by itself.
+    pub(super) async fn finish_large_download(
+        self: &Arc<Self>,
+        download: Download,
+        stripe: Option<&StripeLocation>,
+        meter: &TransferMeter,
+    ) {
+        download.set_depth(BLOCKED_DEPTH);
+        let holders = download.sources.iter().map(|(node, _)| *node).collect();
+        let location = Location { handle: download.handle, holders };
+        let is_stored = Box::pin(self.download_blob(&location, stripe, meter)).await.is_some()
+            || self.store.find_handle(&location.handle.hash).is_some();
+        self.finish_download(&download, is_stored);
     }
 
     pub(super) fn finish_download(&self, download: &Download, is_stored: bool) {

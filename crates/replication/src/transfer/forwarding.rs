@@ -1,4 +1,4 @@
-//! Decides when a reader may wait for a forwarder, and when it stops waiting.
+//! Decides when the reader of a small object may wait for a forwarder, and when it stops waiting.
 //!
 //! The trees of two sources may order the same nodes differently, so the trees alone do not prevent
 //! a cycle. Each download therefore publishes one depth, and each request carries the reader's. A
@@ -9,7 +9,6 @@ use crate::messages::{FindObjects, ReadMode, TreePosition};
 use crate::state::State;
 use hashfold_model::{CHUNK_BYTES, NodeIndex, NodeList};
 use std::time::Duration;
-use tokio::sync::SemaphorePermit;
 use tokio::time::{Instant, sleep};
 
 /// The depth of a reader that waits for no forwarder.
@@ -31,32 +30,18 @@ impl Download {
         self.depth.send_replace(depth);
     }
 
-    /// Asks the ancestors in turn, and `source` itself if they all fail.
+    /// Asks the ancestors in turn, and `source` itself if they all fail. The remaining holders are then
+    /// read directly: a greater depth in a second tree would detach this node's subtree.
     pub(super) fn follow_redirect(&mut self, source: NodeIndex, position: &TreePosition) {
         self.sources.push((source, ReadMode::Direct));
-        self.join_tree(position);
-    }
-
-    /// The remaining holders are then read directly: a greater depth in a second tree would detach
-    /// this node's subtree.
-    pub(super) fn join_tree(&mut self, TreePosition { depth, ancestors }: &TreePosition) {
-        self.set_depth(*depth);
+        self.set_depth(position.depth);
         self.sources.iter_mut().for_each(|(_, mode)| *mode = ReadMode::Direct);
-        self.sources.extend(ancestors.iter().rev().map(|node| (*node, ReadMode::Forwarded)));
+        let ancestors = position.ancestors.iter().rev();
+        self.sources.extend(ancestors.map(|node| (*node, ReadMode::Forwarded)));
     }
 }
 
 impl State {
-    pub(super) async fn acquire_blob_permit(&self, download: &Download) -> SemaphorePermit<'_> {
-        if let Ok(permit) = self.transfers.blob_permits.try_acquire() {
-            return permit;
-        }
-        let depth = download.depth.send_replace(BLOCKED_DEPTH);
-        let permit = self.transfers.blob_permits.acquire().await;
-        download.set_depth(depth);
-        permit.expect("blob_permits is never closed")
-    }
-
     /// Like [`Self::wait_for_hedge`], for a read of `download` from any kind of source.
     ///
     /// A forwarder may be waiting for its own parent, so it can be late only once that has the whole

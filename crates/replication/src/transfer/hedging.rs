@@ -166,8 +166,9 @@ impl State {
                 let is_better = |node| {
                     node != source && self.may_answer(node) && (is_overdue || !is_slow(node))
                 };
+                // The other reads at a source that has lost one need no budget.
                 if list_alternatives(is_overdue).into_iter().any(is_better)
-                    && (is_outlier || speeds.lock().reserve_hedge())
+                    && (is_slow(source) || speeds.lock().reserve_hedge())
                 {
                     tracing::trace!(target: "mechanism", source, "hedged read");
                     speeds.lock().demotion_times.insert(source, Instant::now());
@@ -180,6 +181,7 @@ impl State {
 
     /// Lets a running download of `hash` turn to `nodes` if its source is late.
     pub fn add_sources(&self, hash: Hash, nodes: NodeList) {
+        self.add_blob_holders(&hash, &nodes);
         if let Some(entry) = self.transfers.downloads.lock().get_mut(&hash) {
             entry.added_sources = nodes;
         }

@@ -1,17 +1,16 @@
 //! Moves objects into a node's cache. Every byte is verified on arrival (I9).
 //!
-//! Receivers pull, so they pace their senders. A source that is asked for one object by many nodes
-//! arranges them in a tree, in which each node forwards chunks as they arrive.
+//! Receivers pull, so they pace their senders. Large blobs move chunk by chunk through [`download`].
+//! Small objects move in batches, and a source that is asked for one by many nodes arranges them in a tree.
 
-mod blob;
 mod broadcast;
 mod closure;
+mod download;
 mod fetch;
 mod forwarding;
 mod hedging;
 mod link_probes;
 mod query;
-mod range;
 mod server;
 mod small;
 mod streamed;
@@ -19,16 +18,16 @@ mod stripes;
 mod virtual_copies;
 mod window;
 
+pub use download::{BlobReader, Caching, ChunkWait, ReadPredictor};
 pub use server::register_handlers;
 pub use virtual_copies::ObjectLoader;
 
-use hashfold_model::{Handle, Hash, Kind, Map, NodeList};
-use hashfold_store::{BlobWriter, ChunkHashes};
+use hashfold_model::{Handle, Hash, Kind, Map, NodeIndex, NodeList};
 use hashfold_transport::watch;
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use tokio::sync::Semaphore;
+use tokio::{sync::Semaphore, time::Instant};
 
 /// The bytes of small objects that a node has requested and not yet received.
 const SMALL_OBJECT_WINDOW_BYTES: usize = 32 << 20;
@@ -38,15 +37,24 @@ const ESTIMATED_ENCODING_BYTES: u64 = 1024;
 
 /// Counts the object bytes that this node receives for a caller. Clones share the count.
 #[derive(Clone, Debug, Default)]
-pub struct TransferMeter(Arc<AtomicU64>);
+pub struct TransferMeter {
+    byte_count: Arc<AtomicU64>,
+    parent: Option<Arc<Self>>,
+}
 
 impl TransferMeter {
+    /// A meter that starts at 0, and whose bytes count here too.
+    pub fn create_child(&self) -> Self {
+        Self { byte_count: Arc::default(), parent: Some(Arc::new(self.clone())) }
+    }
+
     pub fn get_byte_count(&self) -> u64 {
-        self.0.load(Relaxed)
+        self.byte_count.load(Relaxed)
     }
 
     pub(crate) fn add_bytes(&self, byte_count: usize) {
-        self.0.fetch_add(byte_count as u64, Relaxed);
+        self.byte_count.fetch_add(byte_count as u64, Relaxed);
+        self.parent.iter().for_each(|parent| parent.add_bytes(byte_count));
     }
 }
 
@@ -55,17 +63,16 @@ pub fn estimate_length(handle: &Handle) -> u64 {
 }
 
 pub struct TransferState {
-    /// At most one download for each object. An entry stays until its object is in the store.
+    /// At most one fetch of each whole object. An entry stays until its object is in the store.
     downloads: Mutex<Map<Hash, DownloadEntry>>,
     speeds: Mutex<hedging::SourceSpeeds>,
     link: Mutex<link_probes::LinkState>,
     trees: Mutex<broadcast::BroadcastTrees>,
-    ranges: Mutex<range::RangeCache>,
+    blobs: download::DownloadState,
     search_queue: query::SearchQueue,
     virtual_copies: virtual_copies::VirtualCopies,
     small_object_window: Semaphore,
     blob_permits: Semaphore,
-    chunk_window: window::ChunkWindow,
     pub sent_bytes: TransferMeter,
     pub received_bytes: TransferMeter,
 }
@@ -77,12 +84,11 @@ impl Default for TransferState {
             speeds: Mutex::default(),
             link: Mutex::default(),
             trees: Mutex::default(),
-            ranges: Mutex::default(),
+            blobs: Default::default(),
             search_queue: Default::default(),
             virtual_copies: Default::default(),
             small_object_window: Semaphore::new(SMALL_OBJECT_WINDOW_BYTES),
             blob_permits: Semaphore::new(CONCURRENT_BLOB_COUNT),
-            chunk_window: Default::default(),
             sent_bytes: TransferMeter::default(),
             received_bytes: TransferMeter::default(),
         }
@@ -94,16 +100,24 @@ impl TransferState {
         meter.add_bytes(byte_count);
         self.received_bytes.add_bytes(byte_count);
     }
+
+    /// Counts the bytes of a reply from `node`, and measures its speed.
+    pub fn record_reply(
+        &self,
+        node: NodeIndex,
+        request_time: Instant,
+        byte_count: usize,
+        meter: &TransferMeter,
+    ) {
+        self.speeds.lock().record_reply(node, request_time, byte_count as u64);
+        self.count_received_bytes(meter, byte_count);
+    }
 }
 
 #[derive(Clone)]
 enum Progress {
     Searching,
-    /// The chunks of a large blob are arriving, and can be forwarded.
-    Receiving(ChunkHashes, BlobWriter),
-    Finished {
-        is_stored: bool,
-    },
+    Finished { is_stored: bool },
 }
 
 /// What other tasks see of a [`Download`].

@@ -1,10 +1,9 @@
-//! Serves objects and chunks to other nodes, also while they are still arriving here.
+//! Serves objects to other nodes, also while they are still arriving here.
 
 use super::forwarding::ROOT_DEPTH;
 use super::{DownloadEntry, Progress, estimate_length};
-use crate::messages::{Content, FindObjects, ReadChunk, ReadMode, ReadObjects, TreePosition};
+use crate::messages::{Content, FindObjects, ReadMode, ReadObjects, TreePosition};
 use crate::state::{State, log_storage_error};
-use bytes::Bytes;
 use futures::future::select_all;
 use hashfold_model::{Hash, Kind, NodeIndex};
 use hashfold_store::is_large_blob;
@@ -20,8 +19,8 @@ const FORWARDING_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub fn register_handlers(state: &Arc<State>) {
     state.serve(handle_read_objects);
-    state.serve(handle_read_chunk);
     state.serve(handle_find_objects);
+    super::download::register_handlers(state);
     super::link_probes::register_handlers(state);
 }
 
@@ -121,16 +120,15 @@ impl State {
         if mode == ReadMode::Forwarded
             && let Some(download) = self.find_download(hash, reader_depth)
             && download.may_reader_wait()
+            && matches!(*download.progress.borrow(), Progress::Searching)
         {
-            match &*download.progress.borrow() {
-                Progress::Searching => return Some(Content::Deferred),
-                Progress::Receiving(chunk_hashes, _) => {
-                    return Some(Content::ChunkHashes(chunk_hashes.bytes().clone()));
-                }
-                Progress::Finished { .. } => {}
-            }
+            return Some(Content::Deferred);
         }
         let handle = self.store.find_handle(hash)?;
+        if is_large_blob(&handle) {
+            let chunk_hashes = log_storage_error(self.store.read_chunk_hashes(hash)).flatten()?;
+            return Some(Content::ChunkHashes(chunk_hashes.bytes().clone()));
+        }
         let read_object = || log_storage_error(self.store.read_object(hash)).flatten();
         // Only reading a tree or a thunk reveals its length.
         let object = if handle.kind == Kind::Blob { None } else { Some(read_object()?) };
@@ -141,47 +139,8 @@ impl State {
                 return Some(Content::Redirect(position));
             }
         }
-        if is_large_blob(&handle) {
-            let chunk_hashes = log_storage_error(self.store.read_chunk_hashes(hash)).flatten()?;
-            return Some(Content::ChunkHashes(chunk_hashes.bytes().clone()));
-        }
         Some(Content::Object(handle.kind, object.or_else(read_object)?.bytes().clone()))
     }
-}
-
-async fn handle_read_chunk(
-    state: Arc<State>,
-    reader: NodeIndex,
-    ReadChunk { hash, index, depth }: ReadChunk,
-) -> Option<Bytes> {
-    state.transfers.link.lock().record_request(reader);
-    let download = state.find_download(&hash, depth).and_then(|download| {
-        let Progress::Receiving(_, writer) = download.progress.borrow().clone() else {
-            return None;
-        };
-        Some((download, writer))
-    });
-    let mut partial_blob = None;
-    if let Some((download, writer)) = download {
-        let is_finished = |progress: &Progress| matches!(progress, Progress::Finished { .. });
-        let wait_for_chunk = async {
-            tokio::select! {
-                biased;
-                () = writer.wait_for_chunk(index) => true,
-                () = download.wait_for_progress(is_finished) => false,
-            }
-        };
-        let has_chunk = timeout(FORWARDING_TIMEOUT, wait_for_chunk).await.ok()?;
-        partial_blob = has_chunk.then_some(writer);
-    }
-    let _pins = state.load_virtual_copies([hash].into_iter()).await;
-    let read_chunk = move |state: &Arc<State>| match partial_blob {
-        Some(writer) => writer.read_chunk(index),
-        None => state.store.read_chunk(&hash, index),
-    };
-    let bytes = log_storage_error(state.run_blocking(read_chunk).await).flatten()?;
-    state.transfers.sent_bytes.add_bytes(bytes.len());
-    Some(bytes)
 }
 
 async fn handle_find_objects(

@@ -6,9 +6,10 @@ use super::hedging::run_until;
 use super::{Download, SMALL_OBJECT_WINDOW_BYTES, TransferMeter, estimate_length};
 use crate::messages::{Content, ReadMode, ReadObjects};
 use crate::state::State;
+use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
-use hashfold_model::{NodeIndex, Object};
-use hashfold_store::is_large_blob;
+use hashfold_model::{Handle, Hash, Kind, NodeIndex, Object};
+use hashfold_store::{CHUNK_BYTES, ChunkHashes, Error, is_large_blob};
 use std::{collections::BTreeMap, sync::Arc};
 use tokio::time::Instant;
 
@@ -62,6 +63,25 @@ impl State {
         }
     }
 
+    /// Derives a blob's size from its chunk hashes and its last chunk, and verifies both.
+    async fn identify_blob(
+        &self,
+        node: NodeIndex,
+        download: &Download,
+        chunk_hashes: Bytes,
+        meter: &TransferMeter,
+    ) -> Option<Handle> {
+        let last_index = (chunk_hashes.len() / size_of::<Hash>()).checked_sub(1)? as u64;
+        let hash = download.handle.hash;
+        let chunk = self.request_chunk(node, hash, last_index, meter).await?;
+        let size = last_index * CHUNK_BYTES + chunk.len() as u64;
+        let handle = Handle { kind: Kind::Blob, size, hash };
+        let verify_size =
+            move || ChunkHashes::new(handle, chunk_hashes)?.verify_chunk(last_index, &chunk);
+        let warn = |error: &Error| tracing::warn!(node, %hash, %error, "received a corrupt blob");
+        self.tasks.run_blocking(verify_size).await.inspect_err(warn).ok().map(|()| handle)
+    }
+
     /// Returns the downloads that are not finished.
     async fn download_batch(
         self: &Arc<Self>,
@@ -107,8 +127,6 @@ impl State {
                 && let Some(handle) = self.identify_blob(node, download, bytes.clone(), meter).await
             {
                 download.handle = handle;
-                // This node has already joined the blob's broadcast tree.
-                let mode = if mode == ReadMode::Redirectable { ReadMode::Direct } else { mode };
                 download.sources.push((node, mode));
             }
         }
@@ -117,8 +135,7 @@ impl State {
             _ => 0,
         });
         let received_bytes: usize = lengths.sum();
-        self.transfers.count_received_bytes(meter, received_bytes);
-        self.transfers.speeds.lock().record_reply(node, request_time, received_bytes as u64);
+        self.transfers.record_reply(node, request_time, received_bytes, meter);
         let store_objects = move |state: &Arc<Self>| {
             let mut unfinished = Vec::new();
             for (mut download, content) in downloads.into_iter().zip(contents) {

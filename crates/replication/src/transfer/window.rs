@@ -1,12 +1,9 @@
-//! Bounds the chunks that all transfers of a node have requested, by the rate at which they arrive.
+//! Bounds the chunks that all downloads of a node have requested, by the rate at which they arrive.
 //!
 //! Further requests would only queue on the node's link, where heartbeats and probes wait behind
-//! them, so that a busy node seems down. The window applies only to requests ahead of need. Each
-//! transfer may always have one, so that a stalled source or forwarder blocks no other.
+//! them, so that a busy node seems down. The window applies only to requests ahead of need.
 
-use parking_lot::Mutex;
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -16,49 +13,27 @@ const MIN_CHUNK_COUNT: usize = 8;
 const MAX_QUEUEING_TIME: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
-struct WindowState {
+pub struct ChunkWindow {
     requested_count: usize,
     /// Oldest first.
     arrival_times: VecDeque<Instant>,
 }
 
-impl WindowState {
-    fn count_recent_arrivals(&mut self) -> usize {
+impl ChunkWindow {
+    /// `exempt_count` of the requests do not count.
+    pub fn has_room(&mut self, exempt_count: usize) -> bool {
         let is_expired = |time: &mut Instant| time.elapsed() > MAX_QUEUEING_TIME;
         while self.arrival_times.pop_front_if(is_expired).is_some() {}
-        self.arrival_times.len()
-    }
-}
-
-#[derive(Default)]
-pub struct ChunkWindow(Arc<Mutex<WindowState>>);
-
-/// Counts as a requested chunk until it is dropped.
-pub struct ChunkPermit(Arc<Mutex<WindowState>>);
-
-impl ChunkWindow {
-    pub fn has_room(&self) -> bool {
-        let mut state = self.0.lock();
-        state.requested_count < MIN_CHUNK_COUNT + state.count_recent_arrivals()
+        self.requested_count < MIN_CHUNK_COUNT + exempt_count + self.arrival_times.len()
     }
 
     /// Succeeds also in a full window.
-    pub fn add_request(&self) -> ChunkPermit {
-        self.0.lock().requested_count += 1;
-        ChunkPermit(self.0.clone())
+    pub fn add_request(&mut self) {
+        self.requested_count += 1;
     }
-}
 
-impl ChunkPermit {
-    pub fn record_arrival(self) {
-        let mut state = self.0.lock();
-        state.count_recent_arrivals();
-        state.arrival_times.push_back(Instant::now());
-    }
-}
-
-impl Drop for ChunkPermit {
-    fn drop(&mut self) {
-        self.0.lock().requested_count -= 1;
+    pub fn remove_request(&mut self, has_arrived: bool) {
+        self.requested_count -= 1;
+        self.arrival_times.extend(has_arrived.then(Instant::now));
     }
 }

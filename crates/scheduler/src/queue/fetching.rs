@@ -7,7 +7,7 @@
 use super::handover::MIN_LISTED_SHARED_BYTES;
 use super::steps::Stage;
 use super::values::SlotIndex;
-use super::{Queue, QueueData, QueueOptions, RunEditor, Turn};
+use super::{Queue, QueueData, QueueOptions, ReadSite, RunEditor, Turn};
 use crate::{JobClass, RunId, ValueId};
 use hashfold_model::{Hash, Location, Set, StepIndex};
 use std::collections::{BTreeMap, BinaryHeap, VecDeque};
@@ -36,6 +36,8 @@ pub(super) enum Locality {
     /// A step needs the bytes, and the fetch waits for the window.
     Requested,
     Fetching,
+    /// Readers start without the bytes, and read them as they arrive. A fetch may be running.
+    Streamed,
     /// Believed to be in the local store. An execution that finds otherwise reads it remotely.
     Local,
     /// The last fetch did not find this object, which the value reaches.
@@ -74,6 +76,9 @@ pub struct Fetch<D: QueueData> {
     pub is_module: bool,
     /// Other steps than this run's readers are likely to need the bytes.
     pub is_shared: bool,
+    /// The value is no intermediate.
+    pub is_stored: bool,
+    pub site: ReadSite,
     slot: SlotIndex,
 }
 
@@ -90,6 +95,8 @@ pub(super) struct Fetcher {
     budgets: BTreeMap<JobClass, Budget>,
     /// Values to fetch, each with its first reader's turn and its order among that reader's inputs.
     requests: BinaryHeap<Reverse<(Urgency, Turn, u64, SlotIndex)>>,
+    /// The running fetches whose readers may start before they end.
+    streamable_values: Vec<(RunId, SlotIndex)>,
     early_bytes: u64,
     window_bytes: u64,
     measured_bytes: u64,
@@ -147,6 +154,15 @@ impl Fetcher {
         budgets.find_map(|budget| budget.waiting_steps.pop()).map(|Reverse((_, turn))| turn)
     }
 
+    fn list_if_shared<D: QueueData>(&mut self, fetch: &Fetch<D>) {
+        let handle = fetch.location.handle;
+        if fetch.is_shared && handle.size >= MIN_LISTED_SHARED_BYTES {
+            self.shared_inputs.retain(|prefix| *prefix != handle.hash.get_prefix());
+            self.shared_inputs.push_front(handle.hash.get_prefix());
+            self.shared_inputs.truncate(MAX_LISTED_SHARED_COUNT);
+        }
+    }
+
     pub fn list_shared_inputs(&self) -> Vec<u64> {
         self.shared_inputs.iter().copied().collect()
     }
@@ -200,13 +216,45 @@ impl<D: QueueData> Queue<D> {
             fetcher.prepared_modules.insert(handle.hash);
         } else if result.is_ok() {
             fetcher.record_arrival(handle.size, fetch.get_weight());
-            if fetch.is_shared && handle.size >= MIN_LISTED_SHARED_BYTES {
-                fetcher.shared_inputs.push_front(handle.hash.get_prefix());
-                fetcher.shared_inputs.truncate(MAX_LISTED_SHARED_COUNT);
-            }
+            fetcher.list_if_shared(fetch);
         }
+        fetcher.streamable_values.retain(|value| *value != (fetch.run, fetch.slot));
         fetcher.window_bytes -= fetch.get_weight();
         self.edit_run(fetch.run, |editor| editor.handle_fetch(fetch, result));
+    }
+
+    /// Ends a fetch that has moved no large blob, since its readers will request what they need.
+    /// `hold` keeps what is here of the value.
+    pub fn skip_fetch(&mut self, fetch: &Fetch<D>, hold: D::Hold) {
+        self.shared.fetcher.list_if_shared(fetch);
+        self.shared.fetcher.window_bytes -= fetch.get_weight();
+        let mut hold = Some(hold);
+        self.edit_run(fetch.run, |editor| editor.start_streaming(fetch.slot, &mut hold));
+        self.shared.effects.released_holds.extend(hold);
+    }
+
+    /// Lets [`Self::stream_until_runnable`] start the readers of a running fetch.
+    pub fn allow_streaming(&mut self, fetch: &Fetch<D>) {
+        self.shared.fetcher.streamable_values.push((fetch.run, fetch.slot));
+    }
+
+    pub fn has_streamable_fetches(&self) -> bool {
+        !self.shared.fetcher.streamable_values.is_empty()
+    }
+
+    /// Stops waiting for the oldest streamable fetches, until some step can start.
+    pub fn stream_until_runnable(&mut self) {
+        let mut index = 0;
+        while self.count_runnable_steps() == 0
+            && let Some(&(run, slot)) = self.shared.fetcher.streamable_values.get(index)
+        {
+            if self.edit_run(run, |editor| editor.stream_if_awaited(slot)) == Some(true) {
+                self.shared.fetcher.streamable_values.remove(index);
+                index = 0;
+            } else {
+                index += 1;
+            }
+        }
     }
 
     pub(super) fn start_fetches(&mut self) {
@@ -303,7 +351,10 @@ impl<D: QueueData> RunEditor<'_, D> {
         }
         let (attachment, is_module, is_shared) =
             (attachment.clone(), slot.is_module, slot.is_shared);
-        let fetch = Fetch { run: self.id, attachment, location, is_module, is_shared, slot: index };
+        let (run, is_stored, site) =
+            (self.id, matches!(slot.id, ValueId::Object(_)), slot.read_site);
+        let fetch =
+            Fetch { run, attachment, location, is_module, is_shared, is_stored, site, slot: index };
         self.shared.fetcher.window_bytes += fetch.get_weight();
         self.shared.effects.fetches.push(fetch);
     }
@@ -377,10 +428,37 @@ impl<D: QueueData> RunEditor<'_, D> {
         self.block_step(step, object);
     }
 
+    /// Takes `hold` if the value is being fetched.
+    fn start_streaming(&mut self, index: SlotIndex, hold: &mut Option<D::Hold>) {
+        let slot = self.run.values.get_mut(index);
+        let Some(slot) = slot.filter(|slot| slot.locality == Locality::Fetching) else { return };
+        slot.locality = Locality::Streamed;
+        if hold.is_some() {
+            std::mem::swap(&mut slot.partial_hold, hold);
+        }
+        if slot.reference_count == 0 {
+            self.release_if_dead(index);
+        }
+        self.wake_waiters(index);
+    }
+
+    /// Streams the value if a step that has all its arguments waits for it. Returns whether it did.
+    fn stream_if_awaited(&mut self, index: SlotIndex) -> bool {
+        let Some(slot) = self.run.values.get_mut(index) else { return false };
+        let is_fetching =
+            |step| self.run.steps.get(step).is_some_and(|s| s.stage == Stage::Fetching);
+        let is_awaited = slot.waiters.iter().any(is_fetching);
+        if is_awaited {
+            self.start_streaming(index, &mut None);
+        }
+        is_awaited
+    }
+
     fn handle_fetch(&mut self, fetch: &Fetch<D>, result: Result<D::Hold, Hash>) {
         let slot = self.run.values.get_mut(fetch.slot);
         let is_current = |slot: &&mut super::values::ValueSlot<D>| {
-            slot.locality == Locality::Fetching && slot.is_module == fetch.is_module
+            matches!(slot.locality, Locality::Fetching | Locality::Streamed)
+                && slot.is_module == fetch.is_module
         };
         let Some(slot) = slot.filter(is_current) else {
             return self.shared.effects.released_holds.extend(result.ok());

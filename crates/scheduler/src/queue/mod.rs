@@ -11,6 +11,7 @@ mod handover;
 mod invariants;
 mod lookups;
 mod occupancy;
+mod read_site;
 mod steps;
 mod takeover;
 #[cfg(test)]
@@ -31,6 +32,7 @@ use hashfold_model::{
 };
 use lookups::LookupPolicy;
 pub use occupancy::Occupancy;
+pub use read_site::ReadSite;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use std::collections::{BTreeMap, BTreeSet};
@@ -61,7 +63,7 @@ pub struct QueueOptions {
     pub prefetch_budget_bytes: u64,
     /// Intermediates have this larger budget, since they are live somewhere anyway.
     pub gathering_budget_bytes: u64,
-    /// A shared input is fetched whole unless it exceeds this.
+    /// A shared input is requested outside the budgets unless it exceeds this.
     pub shared_input_limit_bytes: u64,
 }
 
@@ -92,6 +94,10 @@ pub struct Task<D: QueueData> {
     /// The arguments that other steps would read from this node's disk too, each with
     /// its unfinished readers here and whether it has many readers in the graph.
     pub reread_blobs: Vec<(Hash, u32, bool)>,
+    /// The large arguments that are stored objects, and that are not known to be here.
+    pub stored_blobs: Vec<Hash>,
+    /// An argument that the step may read is not known to be here.
+    pub has_remote_input: bool,
     pub limits: Limits,
     pub computation: Option<Hash>,
     pub mode: ExecutionMode,

@@ -2,7 +2,7 @@
 
 use super::fetching::Locality;
 use super::values::SlotIndex;
-use super::{Account, Arrival, Queue, QueueData, RunEditor, RunStepId, Task};
+use super::{Account, Arrival, Queue, QueueData, ReadSite, RunEditor, RunStepId, Task};
 use crate::{
     AssignedStep, Binding, ExecutionMode, KnownValue, MissingInput, Route, StepReport, StepResult,
     ValueId,
@@ -112,7 +112,8 @@ impl<D: QueueData> Queue<D> {
     pub fn list_input_holds(&self, step_id: RunStepId) -> Vec<D::Hold> {
         let Some(run) = self.runs.get(&step_id.run) else { return Vec::new() };
         let inputs = run.steps.get(&step_id.step).into_iter().flat_map(|queued| &queued.inputs);
-        inputs.filter_map(|index| run.values[*index].hold.clone()).collect()
+        let slots = inputs.map(|index| &run.values[*index]);
+        slots.flat_map(|slot| slot.hold.iter().chain(&slot.partial_hold).cloned()).collect()
     }
 
     /// Ends a step that has no outcome.
@@ -305,8 +306,16 @@ impl<D: QueueData> RunEditor<'_, D> {
         let Some(queued) = self.run.steps.get(&step) else { return };
         let (rank, is_application) =
             (queued.assigned.rank, matches!(*queued.operation, Operation::Apply(_)));
-        let inputs: SmallVec<[SlotIndex; 6]> = queued.iterate_readable_inputs().collect();
-        for (offset, index) in inputs.into_iter().enumerate() {
+        let edges = &queued.assigned.edges;
+        let module = queued.inputs.first().and_then(|i| self.run.values[*i].location.as_ref());
+        let site =
+            ReadSite::new(&module.map_or_else(Hash::default, |m| m.handle.hash), edges.len());
+        let arguments = edges.iter().enumerate().filter(|(_, edge)| !matches!(edge, Edge::Lazy(_)));
+        let inputs: SmallVec<[(usize, SlotIndex); 6]> = (arguments.zip(&queued.inputs))
+            .filter_map(|((offset, edge), index)| edge.is_readable().then_some((offset, *index)))
+            .collect();
+        for (offset, index) in inputs {
+            self.run.values[index].read_site = site.with_argument(offset);
             self.register_reader(index, rank, is_application && offset == 0);
         }
         self.advance_step(step);
@@ -418,8 +427,10 @@ impl<D: QueueData> RunEditor<'_, D> {
         let queued = &self.run.steps[&step];
         let (mut is_local, mut unrequested_bytes) = (true, 0u64);
         for slot in queued.iterate_readable_inputs().map(|index| &self.run.values[index]) {
-            is_local &= slot.locality == Locality::Local;
-            if let (Some(location), Locality::Remote) = (&slot.location, slot.locality) {
+            is_local &= matches!(slot.locality, Locality::Local | Locality::Streamed);
+            if let (Some(location), Locality::Remote | Locality::Streamed) =
+                (&slot.location, slot.locality)
+            {
                 unrequested_bytes = unrequested_bytes.saturating_add(location.handle.size);
             }
         }
@@ -475,6 +486,7 @@ impl<D: QueueData> RunEditor<'_, D> {
         let mut values = SmallVec::with_capacity(edges.len());
         let mut holders = SmallVec::with_capacity(edges.len());
         let (mut inputs, mut reread_blobs) = (queued.inputs.iter(), Vec::new());
+        let (mut stored_blobs, mut has_remote_input) = (Vec::new(), false);
         for edge in edges {
             if let Edge::Lazy(target) = edge {
                 values.push(Value::Thunk(*self.run.lazy_thunks.get(target)?));
@@ -495,6 +507,12 @@ impl<D: QueueData> RunEditor<'_, D> {
                 if is_reread {
                     reread_blobs.push((location.handle.hash, slot.reference_count, slot.is_shared));
                 }
+                if edge.is_readable() && slot.locality != Locality::Local {
+                    has_remote_input = true;
+                    if matches!(slot.id, ValueId::Object(_)) && location.handle.size > CHUNK_BYTES {
+                        stored_blobs.push(location.handle.hash);
+                    }
+                }
                 values.push(Value::substitute(*edge, location.handle));
                 holders.push(NodeList::from_slice(&location.holders));
             }
@@ -507,6 +525,8 @@ impl<D: QueueData> RunEditor<'_, D> {
             values,
             holders,
             reread_blobs,
+            stored_blobs,
+            has_remote_input,
             limits: queued.limits,
             computation,
             mode,

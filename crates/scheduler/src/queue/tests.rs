@@ -188,6 +188,29 @@ fn a_value_is_live_while_its_consumer_may_still_be_assigned() {
 }
 
 #[test]
+fn only_the_first_waiting_step_starts_before_its_input_has_arrived() {
+    let mut worker = Worker::new(0);
+    let values = (1..=3).map(|index| create_value(ValueId::Object(index), 8 * MEGABYTE, &[1]));
+    let inputs: [&[Edge]; 3] = [&[Edge::Object(1)], &[Edge::Object(2)], &[Edge::Object(3)]];
+    let mut fetches = worker.take_assignment(create_assignment(&inputs, values.collect())).fetches;
+    fetches.extend(worker.poll_effects().fetches);
+    fetches[..2].iter().for_each(|fetch| worker.queue.allow_streaming(fetch));
+    assert_eq!(worker.queue.count_runnable_steps(), 0);
+    worker.queue.stream_until_runnable();
+    assert_eq!((worker.start_step(), worker.start_step()), (Some(0), None));
+
+    let (whole_hold, partial_hold) = (Rc::default(), Rc::default());
+    worker.queue.handle_fetch(&fetches[0], Ok(Rc::clone(&whole_hold)));
+    worker.queue.skip_fetch(&fetches[2], Rc::clone(&partial_hold));
+    assert_eq!((worker.start_step(), worker.start_step()), (Some(2), None));
+    worker.poll_effects();
+    assert!(is_live(&whole_hold) && is_live(&partial_hold));
+    [0, 2].into_iter().for_each(|step| drop(worker.finish_step(step)));
+    worker.poll_effects();
+    assert!(!is_live(&whole_hold) && !is_live(&partial_hold));
+}
+
+#[test]
 fn a_repeated_assignment_executes_nothing_again() {
     let mut worker = Worker::new(0);
     worker.take_assignment(create_assignment(&[&[]], vec![]));

@@ -1,7 +1,7 @@
 //! What a worker knows of each value of a run, and how long it keeps the value live.
 
 use super::fetching::{Locality, Reservation};
-use super::{Delivery, QueueData, RunEditor};
+use super::{Delivery, QueueData, ReadSite, RunEditor};
 use crate::{Binding, KnownValue, Route, StepResult, ValueId};
 use hashfold_model::{Location, Map, StepIndex};
 use smallvec::SmallVec;
@@ -29,6 +29,10 @@ pub(super) struct ValueSlot<D: QueueData> {
     pub locality: Locality,
     /// Present only while the value is live.
     pub hold: Option<D::Hold>,
+    /// Keeps the parts of a streamed value that are here, while `hold` keeps the others.
+    pub partial_hold: Option<D::Hold>,
+    /// That of the latest reader.
+    pub read_site: ReadSite,
     /// The edges of this worker's unfinished steps that pass the value.
     pub reference_count: u32,
     /// The lowest rank of a step that reads the bytes, or `u32::MAX` if none does.
@@ -81,6 +85,8 @@ impl<D: QueueData> ValueTable<D> {
                 key_prefix: None,
                 locality: Locality::Remote,
                 hold: None,
+                partial_hold: None,
+                read_site: ReadSite::default(),
                 reference_count: 0,
                 reader_rank: u32::MAX,
                 is_shared: false,
@@ -202,12 +208,15 @@ impl<D: QueueData> RunEditor<'_, D> {
             true => self.shared.fetcher.is_prepared(&location.handle.hash),
             false => was_local || arrival.is_local,
         };
+        let is_moving =
+            !is_local && matches!(slot.locality, Locality::Fetching | Locality::Streamed);
         slot.locality = match slot.locality {
             _ if is_local => Locality::Local,
+            Locality::Streamed if is_known => Locality::Streamed,
             pending @ (Locality::Requested | Locality::Fetching) => pending,
             _ => Locality::Remote,
         };
-        if slot.locality == Locality::Fetching && slot.location.as_ref() != Some(&location) {
+        if is_moving && slot.location.as_ref() != Some(&location) {
             self.shared.effects.added_sources.push(location.clone());
         }
         slot.location = Some(location);
@@ -234,6 +243,10 @@ impl<D: QueueData> RunEditor<'_, D> {
         }
         slot.reader_rank = u32::MAX;
         self.shared.fetcher.release_reservation(&mut slot.reservation);
+        if slot.locality == Locality::Streamed {
+            slot.locality = Locality::Remote;
+        }
+        self.shared.effects.released_holds.extend(slot.partial_hold.take());
         if slot.is_live(self.run.has_more_steps) {
             return;
         }

@@ -144,7 +144,7 @@ impl BlobWriter {
         check_hash(state.hash, hash)?;
         if !state.is_written {
             match &self.0.destination {
-                Destination::Memory(buffer) => buffer.write_chunk(index, &bytes),
+                Destination::Memory(buffer) => buffer.write_chunk(index, bytes),
                 Destination::File(temporary) => {
                     report_error(&self.0.replica, self.write_to_file(temporary, index, bytes))?
                 }
@@ -185,12 +185,6 @@ impl BlobWriter {
 
     pub fn has_chunk(&self, index: u64) -> bool {
         self.find_chunk(index).is_some()
-    }
-
-    /// Waits forever if the chunk is never written, so callers add a timeout.
-    pub async fn wait_for_chunk(&self, index: u64) {
-        let mut receiver = self.0.chunks.subscribe();
-        while !self.has_chunk(index) && receiver.changed().await.is_ok() {}
     }
 
     /// Blocks, and returns verified bytes. It also works after [`finish`](Self::finish).
@@ -275,7 +269,7 @@ impl BlobWriter {
     /// The whole blob, if it is in memory or has one chunk.
     fn read_object(&self) -> Result<Object> {
         match &self.0.destination {
-            Destination::Memory(buffer) => Ok(buffer.assemble_blob().clone()),
+            Destination::Memory(buffer) => Ok(buffer.assemble_blob()),
             Destination::File(_) => Ok(Object::from_blob(self.read_chunk(0)?.unwrap_or_default())),
         }
     }

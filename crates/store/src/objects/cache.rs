@@ -104,6 +104,11 @@ impl<K: Copy + Eq + Hash, V: Clone> Cache<K, V> {
         }
     }
 
+    /// It may include removed keys.
+    pub fn list_keys(&self) -> Vec<K> {
+        self.state.read().queue.iter().copied().collect()
+    }
+
     pub fn get_weight(&self) -> u64 {
         self.weight.load(Relaxed)
     }

@@ -1,9 +1,8 @@
 //! Assembles a large blob in memory, so that a step reads it without a file or a second verification.
 
-use super::{CHUNK_BYTES, ChunkHashes, ObjectStore};
-use bytes::{Bytes, BytesMut};
+use super::{ChunkHashes, ObjectStore};
+use bytes::Bytes;
 use hashfold_model::Object;
-use parking_lot::Mutex;
 use std::sync::{OnceLock, atomic::Ordering::Relaxed};
 
 /// One buffer, and all buffers together, take at most these fractions of the memory cache.
@@ -13,10 +12,8 @@ const TOTAL_DIVISOR: u64 = 4;
 pub struct DownloadBuffer {
     store: ObjectStore,
     hashes: ChunkHashes,
-    /// Adjacent parts of one allocation. Each is empty or has its verified chunk.
-    chunks: Vec<Mutex<BytesMut>>,
-    /// Replaces `chunks`.
-    blob: OnceLock<Object>,
+    /// Each stays in the allocation in which it has arrived.
+    chunks: Vec<OnceLock<Bytes>>,
 }
 
 impl DownloadBuffer {
@@ -31,41 +28,24 @@ impl DownloadBuffer {
         shared.download_bytes.fetch_update(Relaxed, Relaxed, add_size).ok()?;
         let unwritten_bytes = shared.lifetimes.table.read().unwritten_bytes();
         shared.resize_memory_cache(unwritten_bytes);
-        let mut rest = BytesMut::with_capacity(size as usize);
-        let split_chunk = |_| {
-            let tail = rest.split_off(rest.capacity().min(CHUNK_BYTES as usize));
-            Mutex::new(std::mem::replace(&mut rest, tail))
-        };
-        let chunks = (0..hashes.chunk_count()).map(split_chunk).collect();
-        Some(Self { store: store.clone(), hashes: hashes.clone(), chunks, blob: OnceLock::new() })
+        let chunks = (0..hashes.chunk_count()).map(|_| OnceLock::new()).collect();
+        Some(Self { store: store.clone(), hashes: hashes.clone(), chunks })
     }
 
     /// `bytes` must be verified.
-    pub fn write_chunk(&self, index: u64, bytes: &[u8]) {
-        let mut chunk = self.chunks[index as usize].lock();
-        // A part that `assemble_blob` has taken has no capacity.
-        if chunk.is_empty() && chunk.capacity() > 0 {
-            chunk.extend_from_slice(bytes);
-        }
+    pub fn write_chunk(&self, index: u64, bytes: Bytes) {
+        self.chunks[index as usize].get_or_init(|| bytes);
     }
 
     /// The chunk must have been written.
     pub fn read_chunk(&self, index: u64) -> Bytes {
-        let bytes = Bytes::copy_from_slice(&self.chunks[index as usize].lock());
-        if !bytes.is_empty() {
-            return bytes;
-        }
-        let (blob, start) = (self.assemble_blob().bytes(), (index * CHUNK_BYTES) as usize);
-        blob.slice(start..blob.len().min(start + CHUNK_BYTES as usize))
+        self.chunks[index as usize].get().expect("the writer has the chunk").clone()
     }
 
-    /// Every chunk must have been written. Joining adjacent parts copies nothing.
-    pub fn assemble_blob(&self) -> &Object {
-        self.blob.get_or_init(|| {
-            let mut bytes = BytesMut::new();
-            self.chunks.iter().for_each(|chunk| bytes.unsplit(std::mem::take(&mut chunk.lock())));
-            Object::from_verified_chunks(bytes.freeze(), self.hashes.bytes()[..].into())
-        })
+    /// Every chunk must have been written.
+    pub fn assemble_blob(&self) -> Object {
+        let chunks = (0..self.hashes.chunk_count()).map(|index| self.read_chunk(index));
+        Object::from_verified_chunks(chunks.collect(), self.hashes.bytes()[..].into())
     }
 }
 

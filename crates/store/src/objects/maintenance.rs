@@ -20,6 +20,7 @@ const MIN_ACTIVE_COMPACTION_BYTES: u64 = 2 << 20;
 enum EvictionUnit {
     Segment { number: u64, length: u64 },
     Blob(Handle),
+    PartialCopy(Hash),
 }
 
 impl Shared {
@@ -190,6 +191,9 @@ impl Shared {
         for (info, last_access) in self.blobs.list_cached_blobs() {
             units.push((last_access, EvictionUnit::Blob(info.handle)));
         }
+        for (hash, last_access) in self.partial_copies.list_copies() {
+            units.push((last_access, EvictionUnit::PartialCopy(hash)));
+        }
         units.sort_by_key(|(last_access, _)| *last_access);
         for (_, unit) in units {
             if used_bytes <= limit_bytes {
@@ -198,6 +202,7 @@ impl Shared {
             used_bytes = used_bytes.saturating_sub(match unit {
                 EvictionUnit::Segment { number, length } => self.evict_segment(number, length)?,
                 EvictionUnit::Blob(handle) => self.evict_blob(&handle)?,
+                EvictionUnit::PartialCopy(hash) => self.evict_partial_copy(&hash),
             });
         }
         if used_bytes > limit_bytes {

@@ -14,6 +14,7 @@ mod chunks;
 mod download_buffer;
 mod lifetimes;
 mod maintenance;
+mod partial;
 mod pending_replica;
 mod priority;
 mod read;
@@ -138,10 +139,13 @@ struct Shared {
     shards: shards::ShardSet,
     memory: Cache<MemoryKey, MemoryValue>,
     recent_reads: RecentReads,
+    partial_copies: partial::PartialCopies,
     /// Selected by hash and index, and held while a chunk is read into `memory`.
     chunk_locks: Box<[Mutex<()>]>,
     /// The total size of the download buffers.
     download_bytes: AtomicU64,
+    /// The total size of the chunks that downloads hold for their readers.
+    read_ahead_bytes: AtomicU64,
     /// The total size of the blobs that have a [`CacheReservation`].
     reserved_bytes: AtomicU64,
     lifetimes: Arc<Lifetimes>,
@@ -183,7 +187,12 @@ impl ObjectStore {
             memory: Cache::new(options.memory_cache_bytes),
             recent_reads: RecentReads::new(),
             chunk_locks: (0..CHUNK_LOCK_COUNT).map(|_| Mutex::new(())).collect(),
+            partial_copies: partial::PartialCopies::new(
+                options.memory_cache_bytes,
+                access_counter.clone(),
+            ),
             download_bytes: AtomicU64::new(0),
+            read_ahead_bytes: AtomicU64::new(0),
             reserved_bytes: AtomicU64::new(0),
             lifetimes: Arc::default(),
             spill_lock: Default::default(),
@@ -292,7 +301,9 @@ impl Shared {
             durable_bytes: blobs.durable_bytes + durable.live_bytes + shard_bytes,
             durable_count: blobs.durable_count + durable.live_count + shard_count,
             shard_count,
-            disk_cache_bytes: blobs.disk_cache_bytes + cache.indexed_length,
+            disk_cache_bytes: blobs.disk_cache_bytes
+                + cache.indexed_length
+                + self.partial_copies.count_bytes(),
             memory_cache_bytes: self.memory.get_weight()
                 + self.lifetimes.table.read().unwritten_bytes(),
         }
@@ -300,7 +311,9 @@ impl Shared {
 
     /// Leaves the memory cache what unwritten objects and downloads do not use.
     fn resize_memory_cache(&self, unwritten_bytes: u64) {
-        let used_bytes = unwritten_bytes + self.download_bytes.load(Relaxed);
+        let used_bytes = unwritten_bytes
+            + self.download_bytes.load(Relaxed)
+            + self.read_ahead_bytes.load(Relaxed);
         self.memory.set_capacity(self.options.memory_cache_bytes.saturating_sub(used_bytes));
     }
 

@@ -227,7 +227,11 @@ impl Shared {
         })
     }
 
-    fn keep_if_repeated(&self, key: MemoryKey, create_value: impl FnOnce() -> MemoryValue) {
+    pub(super) fn keep_if_repeated(
+        &self,
+        key: MemoryKey,
+        create_value: impl FnOnce() -> MemoryValue,
+    ) {
         if self.recent_reads.record_read(key.0.get_prefix().wrapping_add(key.1.unwrap_or(0))) {
             self.keep_in_memory(key, create_value());
         }

@@ -175,6 +175,7 @@ impl ObjectStore {
         for hash in hashes {
             self.find_handle(hash).inspect(|handle| shared.remove_from_memory(handle));
             shared.lifetimes.table.write().remove_object(hash);
+            shared.evict_partial_copy(hash);
             shared.blobs.remove_blob(hash, |_, _| true)?;
         }
         let create_change = |hash: &Hash| Change { hash: *hash, expected: None, new: None };
