@@ -482,7 +482,9 @@ async fn wait_until_restored(cluster: &Cluster, inputs: &[(Value, Hash)]) {
 
 /// Returns once `removed_nodes` have left.
 async fn remove_nodes(cluster: &Cluster, removed_nodes: Range<NodeIndex>) {
-    let control = cluster.nodes.values().next_back().unwrap().control().clone();
+    // A node that has left does not learn of the later removals.
+    let (_, observer) = cluster.nodes.iter().rfind(|(i, _)| !removed_nodes.contains(*i)).unwrap();
+    let control = observer.control().clone();
     wait_until("a leader", async || control.wait_for_read_barrier().await.is_ok()).await;
     let expected_count = control.get_voters().len() - removed_nodes.len();
     let removals = removed_nodes.map(|node| hashfold_control::Command::Remove { node });
