@@ -27,6 +27,9 @@ const CHEAP_TRANSFER_DIVISOR: u32 = 4;
 /// Sending an input takes its source about as long as receiving it. If that exceeds the step's time, the
 /// handover only adds work to the cluster. The step must then wait this many times as long as its transfer.
 const COSTLY_TRANSFER_FACTOR: u32 = 32;
+/// The bytes that only the busy worker can send count this many times in that comparison, since the
+/// handover must relieve it of far more than it adds.
+const OWN_TRANSFER_FACTOR: u32 = 4;
 /// It must also wait this many round trips, since loaded nodes answer far later than idle ones.
 const COSTLY_TRANSFER_ROUND_TRIPS: u32 = 64;
 /// A step that has run for this long is not merely delayed by the node's messages.
@@ -49,6 +52,16 @@ pub struct Departure<D: QueueData> {
     pub assignment: Assignment,
     /// For each of the assignment's values, its hold and whether to send its bytes.
     pub holds: Vec<Option<(D::Hold, bool)>>,
+}
+
+/// The inputs that may move with a step. A handover uses the first kind for which it finds steps.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Transfers {
+    None,
+    /// Stored inputs, which other nodes supply.
+    FromOthers,
+    /// Also the intermediates of this worker.
+    Any,
 }
 
 struct Receiver<'a> {
@@ -88,13 +101,18 @@ impl<'a> Receiver<'a> {
     }
 
     /// The bytes of the step's known inputs that would have to move with it.
-    fn count_missing_bytes<D: QueueData>(&self, run: &Run<D>, queued: &QueuedStep<D>) -> u64 {
+    fn count_missing_bytes<D: QueueData>(
+        &self,
+        run: &Run<D>,
+        queued: &QueuedStep<D>,
+        is_counted: impl Fn(&ValueSlot<D>) -> bool,
+    ) -> u64 {
         let selector = queued.operation.get_selector();
         let count_bytes = |(edge, index): (Edge, SlotIndex)| {
             let slot = &run.values[index];
             let size = slot.location.as_ref().map_or(0, |location| location.handle.size);
             match selector {
-                _ if slot.is_module || self.has_value(slot) => 0,
+                _ if slot.is_module || !is_counted(slot) || self.has_value(slot) => 0,
                 Some(Selector::Range { offset, length }) => {
                     count_covering_bytes(offset, length, size)
                 }
@@ -158,10 +176,9 @@ impl<D: QueueData> Queue<D> {
         free_slot_count: u32,
     ) -> (Option<Departure<D>>, Option<Duration>) {
         let mut receiver = Receiver::new(node, request);
-        // Steps whose inputs the receiver holds come first.
-        let chosen = [false, true]
+        let chosen = [Transfers::None, Transfers::FromOthers, Transfers::Any]
             .into_iter()
-            .find_map(|moves_bytes| self.choose_steps(&mut receiver, free_slot_count, moves_bytes));
+            .find_map(|transfers| self.choose_steps(&mut receiver, free_slot_count, transfers));
         let departure = chosen.and_then(|(run, steps, moved_bytes)| {
             self.edit_run(run, |editor| {
                 let steps = editor.add_successors(steps, &mut receiver, moved_bytes);
@@ -184,7 +201,7 @@ impl<D: QueueData> Queue<D> {
         free_slot_count: u32,
     ) -> Duration {
         let mut receiver = Receiver::new(node, request);
-        self.choose_steps(&mut receiver, free_slot_count, true);
+        self.choose_steps(&mut receiver, free_slot_count, Transfers::Any);
         receiver.shortfall
     }
 
@@ -200,8 +217,13 @@ impl<D: QueueData> Queue<D> {
         self.shared.now - self.shared.last_start + step_time * half_step_count / (2 * slot_count)
     }
 
-    /// How long a step must wait to leave inputs whose transfer takes `transfer_time`.
-    fn compute_min_wait(&self, transfer_time: Duration, step_time: Duration) -> Duration {
+    /// How long a step must wait to leave inputs whose transfer takes `transfer_time`, of which this
+    /// worker sends for `sending_time`.
+    fn compute_min_wait(
+        &self,
+        (transfer_time, sending_time): (Duration, Duration),
+        step_time: Duration,
+    ) -> Duration {
         let min_wait = COSTLY_TRANSFER_ROUND_TRIPS * self.balancer.round_trip();
         // A running step may be far longer than the earlier ones, if there were any.
         let mut blocked_time = min_wait.max(transfer_time);
@@ -210,7 +232,8 @@ impl<D: QueueData> Queue<D> {
             blocked_time = blocked_time.max(delay.min(MAX_BLOCKED_TIME));
         }
         let is_blocked = self.shared.now - self.shared.last_start >= blocked_time;
-        match is_blocked || transfer_time <= step_time {
+        let cost = transfer_time.max(sending_time.saturating_mul(OWN_TRANSFER_FACTOR));
+        match is_blocked || cost <= step_time {
             true => Duration::ZERO,
             false => min_wait.max(transfer_time.saturating_mul(COSTLY_TRANSFER_FACTOR)),
         }
@@ -229,7 +252,7 @@ impl<D: QueueData> Queue<D> {
         &self,
         receiver: &mut Receiver,
         free_slot_count: u32,
-        moves_bytes: bool,
+        transfers: Transfers,
     ) -> Option<(RunId, Vec<StepIndex>, u64)> {
         let (movable, request) = (&self.shared.movable, receiver.request);
         let limit = (request.max_step_count as usize)
@@ -254,7 +277,15 @@ impl<D: QueueData> Queue<D> {
             if request.is_slow && (is_copy || !self.balancer.is_slow(self.shared.now)) {
                 continue;
             }
-            let missing_bytes = receiver.count_missing_bytes(run, queued);
+            let missing_bytes = receiver.count_missing_bytes(run, queued, |_| true);
+            let sent_bytes = receiver.count_missing_bytes(run, queued, |slot| {
+                matches!(slot.id, ValueId::Step(_)) && slot.locality == Locality::Local
+            });
+            let is_excluded = match transfers {
+                Transfers::None => missing_bytes > 0,
+                Transfers::FromOthers => sent_bytes > MIN_LISTED_SHARED_BYTES,
+                Transfers::Any => false,
+            };
             // A step that has a slot waits only for its inputs, which must not be far from the receiver too.
             let has_slot = !is_copy && index < free_slot_count as usize;
             let lacks_data = |index| {
@@ -262,7 +293,7 @@ impl<D: QueueData> Queue<D> {
                 !slot.is_module && slot.locality != Locality::Local
             };
             let has_data = !queued.iterate_readable_inputs().any(lacks_data);
-            if missing_bytes > 0 && (has_slot || !moves_bytes) || has_slot && has_data {
+            if is_excluded || has_slot && (missing_bytes > 0 || has_data) {
                 continue;
             }
             let step_time = run.step_time.max(self.shared.now - self.shared.last_start);
@@ -276,7 +307,8 @@ impl<D: QueueData> Queue<D> {
                 .predict_transfer(total_bytes)
                 .saturating_add(self.balancer.get_handover_time());
             if has_data && !is_copy && missing_bytes > MIN_LISTED_SHARED_BYTES {
-                delay = delay.max(self.compute_min_wait(transfer_time, run.step_time));
+                let times = (transfer_time, receiver.predict_transfer(sent_bytes));
+                delay = delay.max(self.compute_min_wait(times, run.step_time));
             }
             if !is_copy {
                 delay = delay.max(self.balancer.compute_short_step_wait(run.step_time));
@@ -298,7 +330,8 @@ impl<D: QueueData> Queue<D> {
 
 impl<D: QueueData> RunEditor<'_, D> {
     /// Adds the steps that wait only for `steps`, unless their other inputs outweigh the input that
-    /// would otherwise come back, whose size is guessed from its producer's.
+    /// would otherwise come back, whose size is guessed from its producer's. A shared stored input does
+    /// not count, since the receiver reads only its part of that from other nodes.
     fn add_successors(
         &self,
         steps: Vec<StepIndex>,
@@ -329,13 +362,15 @@ impl<D: QueueData> RunEditor<'_, D> {
             let is_available = |index: &SlotIndex| {
                 run.values[*index].location.is_some() || outputs.contains(index)
             };
+            let is_counted =
+                |slot: &ValueSlot<D>| !slot.is_shared || matches!(slot.id, ValueId::Step(_));
             if let Some(queued) = run.steps.get(&step)
                 && queued.stage == Stage::Waiting
                 && queued.assigned.is_movable
                 && !steps.contains(&step)
                 && queued.inputs.iter().all(is_available)
-                && let Some(remaining_bytes) =
-                    allowance_bytes.checked_sub(receiver.count_missing_bytes(run, queued))
+                && let Some(remaining_bytes) = allowance_bytes
+                    .checked_sub(receiver.count_missing_bytes(run, queued, is_counted))
             {
                 allowance_bytes = remaining_bytes;
                 receiver.add_step(queued);

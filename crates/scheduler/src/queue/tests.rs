@@ -529,6 +529,21 @@ fn a_step_leaves_its_input_only_if_the_transfer_is_short_against_its_time_or_its
 }
 
 #[test]
+fn a_busy_worker_gives_away_a_chain_on_stored_inputs_before_a_step_whose_input_it_must_send() {
+    let inputs: [&[Edge]; 4] =
+        [&[], &[Edge::Strict(9)], &[Edge::Object(1)], &[Edge::Strict(2), Edge::Object(2)]];
+    let values = vec![
+        create_value(ValueId::Step(9), MEGABYTE, &[0]),
+        create_value(ValueId::Object(1), 4 * MEGABYTE, &[0]),
+        KnownValue { is_shared: true, ..create_value(ValueId::Object(2), 400 * MEGABYTE, &[0]) },
+    ];
+    let (mut busy, mut idle) = (Worker::new(0), Worker::new(1));
+    busy.take_assignment(create_assignment(&inputs, values));
+    busy.start_step();
+    assert_eq!(busy.offer_steps(&mut idle, 5000), [2, 3]);
+}
+
+#[test]
 fn short_steps_are_offered_through_a_grid_only_behind_a_long_queue() {
     for (has_grid, step_ms, step_count, is_offered) in
         [(true, 5, 200, false), (true, 5, 300, true), (true, 50, 3, true), (false, 5, 3, true)]
