@@ -49,13 +49,19 @@ Start with [the main design decisions](design.md). [Assumptions](assumptions.md)
 - [The serial hops of a small job](serial-hops.md): a condition on `Finish` instead of a read barrier.
 - [The next night](next-night.md), and the start of a large job.
 
+## Objects of real size
+
+- [The night at real size](real-size-night.md): where the time goes on 96 machines, against the limits.
+- [One download for each blob and node](downloads.md), [keeping a series together](series-placement.md), [writing results](writing-results.md), and [uploads and slow nodes](upload-stragglers.md).
+
 ## Durability
 
 - [The control log](control-log.md), [lookups without a leader](lookups.md) and [founding a cluster once](founding.md).
 - [Restoring and moving data directories](explicit-restore.md).
 - [The store's files](storage.md), [handing off replicas](replica-handoff.md), [repair under load](repair-under-load.md) and
   [confirming repairs](confirming-repairs.md).
-- [Continuous backup to a bucket](continuous-backup.md).
+- [Continuous backup to a bucket](continuous-backup.md), and [its second format](backup-format-2.md): progress, checkpoints and prunes.
+- [Uploads and removals of diverged logs](diverged-logs.md), and [tying the protocol version to the messages](protocol-schema.md).
 - [Stripes for large uploads](stripes.md), [the nightly graph with nodes down](nodes-down.md), [imports and the cost of an upload](imports.md), and [the targets for large inputs](large-inputs.md).
 - [Packs](packs.md), [packing on demand](packs-on-demand.md), [large packs and partial restoration](large-packs.md), and [finishing a job after the loss of a minority](minority-loss.md).
 - [Frozen checkpoints, members' duties and scale options](frozen-formats.md).
@@ -83,7 +89,8 @@ Start with [the main design decisions](design.md). [Assumptions](assumptions.md)
 
 - [The kernels](array-kernels.md), [their correctness](array-correctness.md) and [operations along an axis](array-lines.md).
 - [Grouped reductions](grouped-reductions.md), and [whole analyses](whole-analyses.md): packages, archives and what still fails.
-- [One commit routine for local outputs](local-commits.md).
+- [Planning 2,000,000 chunks](planning-by-shapes.md), and [readers that are exact or refuse](exact-readers.md).
+- [One commit routine for local outputs](local-commits.md), [templates](templates.md), and [optional imports](optional-imports.md).
 - [Users' functions](user-functions.md), [buckets](buckets.md), [writes to them](bucket-writes.md) and [series of many files](many-files.md).
 
 ## Testing

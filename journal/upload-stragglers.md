@@ -35,7 +35,7 @@ So the slowest link alone can explain the first, and most of the second. It has 
 
 ## Measurements
 
-All are single runs on one machine, whose 32 cores had a load of 40 to 190 from other work. So only large differences mean anything. Nothing here ran on machines.
+All are single runs on one machine, whose 32 cores had a load of 40 to 190 from other work. So only large differences mean anything. [The runs on machines](#on-machines) follow.
 
 With 20 nodes at 40 MB/s and one holder at 4 MB/s, 19 inputs of 64 MiB took 6.2 s, against 5.3 s without the slow holder. That ratio was 4.0, and is 1.15. The gain is that of
 replacing holders, since the slow node was no home.
@@ -63,6 +63,22 @@ The share of bypassed holders was too high, since each needs a handoff. Afterwar
 bypassed the holder of a replica. With uneven links, blobs of 2 MB then took 19 and 26 s, and sent 3.40 bytes for a byte. 11% bypassed a holder, and 12% replaced one. With equal links of 12 MB/s,
 those shares were 0.2% and 3%, at 3.12 bytes. The ratio with one slow holder among 20 was then 1.34. The deferred handoffs and the benchmark's overlapped generation were not timed.
 
+## On machines
+
+These are single runs, one after another on 48 machines with four cores, whose links carried 108 to 501 MB/s, with a median of 363. Each has a fresh cluster, and the first job follows
+its upload at once. The first thresholds passed over a home at twice the others' latency, or at 2.5 times by the client's measurement.
+
+| | real-size upload, s | its first job, s and GB | scaled upload, s | its first job, s |
+| --- | --- | --- | --- | --- |
+| The limit | 21 | 1.4 | 26 | 1.2 |
+| ca8a570d | 58 | 20.7, 131 | 92 | 5.2 |
+| Overlapped requests, and replaced holders | 54 | 6.3, 21 | | |
+| Also bypassing holders that answer late | 57 | 6.4, 25 | 76 | 5.6 |
+| Also passing over homes, with the first thresholds | 55 | 14.0, 35 | 74 | 6.6 |
+
+**Passing over homes gained nothing, and doubled the next job.** On 96 machines it ended 18% of the requests midway, and the machines sent 2.85 bytes for a byte. The homes
+then lacked their cached copies. So a home is now passed over only at a quarter of the others' speed, where the local runs showed a gain.
+
 ## Wrong guesses
 
 - **The client can find a slow home.** It can, but only after 2.5 times a request's usual duration. In a saturated cluster that was 28 s into a run of 45 s. Homes now compare themselves.
@@ -75,7 +91,8 @@ those shares were 0.2% and 3%, at 3.12 bytes. The ratio with one slow holder amo
 
 - A machine's own client sends 3.2 GB, which takes 27 s on the slowest link. A home must also receive its inputs, or the job fetches them. Only a placement that knows
   the links' rates can give a slow machine fewer homes.
-- The thresholds let a node be two to three times slower before anything is moved, and the slowest machine is 2.5 times slower. They have not been tuned on machines.
+- The real-size upload is bound by the cores for its first 12 s, with under 10% idle, since the benchmark generates and evaluates its inputs on the same machines. The nodes take 22% of the cores
+  then, and the links' software tunnel most of the rest. Afterwards it is bound by single clients, whose shards have 1.5 to 6.1 GB: after 36 s over half of the cores are idle. The limit assumes even shards.
 - A request ends with two read barriers, and the second seems redundant while the view stays the same. Commit 1c441edf omitted it, passed 400 seeds, and was reverted without a timing.
   `the_packs_of_a_finished_job_survive_any_minority_after_removals` failed with it in 5 of 8 timings, and in none without. All three nodes had drained, but the test watches the voters on
   one of them, which probably left first and so never saw the last removal.

@@ -43,17 +43,20 @@ class Context:
             wait_until(partial(is_ready, index), f"node {index} to serve", START_TIMEOUT_SECONDS)
 
     def run_benchmark(self, arguments: list[str], gateway_indexes: Iterable[int]) -> str:
-        """Runs `hashfold-bench` against the nodes `gateway_indexes`, and returns its output."""
+        command = ["hashfold-bench", *arguments, "--work-directory", str(self.state_directory)]
+        return self.run_client(command, gateway_indexes)
+
+    def run_client(self, command: list[str], gateway_indexes: Iterable[int]) -> str:
+        """Runs either binary against the nodes `gateway_indexes`, and returns its output."""
         environment = {
             **os.environ,
             "HASHFOLD_TOKEN": self.api.token,
             "HASHFOLD_CA_CERTIFICATE": str(self.api.credentials_directory / "ca.pem"),
             "HASHFOLD_RETRY_TIMEOUT": str(CLIENT_RETRY_TIMEOUT_SECONDS),
         }
-        command = [str(self.binary_directory / "hashfold-bench"), *arguments, "--json"]
-        command += ["--endpoint", ",".join(map(self.layout.get_endpoint, gateway_indexes))]
-        command += ["--work-directory", str(self.state_directory)]
-        result = subprocess.run(command, env=environment, stdout=subprocess.PIPE, text=True)
+        arguments = [str(self.binary_directory / command[0]), *command[1:], "--json"]
+        arguments += ["--endpoint", ",".join(map(self.layout.get_endpoint, gateway_indexes))]
+        result = subprocess.run(arguments, env=environment, stdout=subprocess.PIPE, text=True)
         if result.returncode != 0:
-            raise SystemExit(f"hashfold-bench {arguments} exited with status {result.returncode}")
+            raise SystemExit(f"{command} exited with status {result.returncode}")
         return result.stdout

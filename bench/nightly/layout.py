@@ -34,7 +34,6 @@ class Layout:
     step_count: int
     data_bytes: int
     heavy_work: int
-    node_arguments: list[str]
 
     def write_file(self, path: Path) -> None:
         path.write_text(json.dumps(asdict(self)))

@@ -41,11 +41,11 @@ def create_parser() -> argparse.ArgumentParser:
     add_option("--steps", type=int, help=f"default: {STEPS_PER_NODE} for each node")
     add_option("--data-bytes", type=int, help=f"default: {BYTES_PER_NODE} for each node")
     add_option("--heavy-work", type=int, default=3500, help="--work of the heavy graph")
-    add_option("--node-argument", action="append", default=[], help="of `hashfold node`")
 
     add_phase("hardware", help="measure the links and disks, for the limits")
     add_phase("drop-caches", help="empty the page caches; needs root")
     add_phase("start", help="start the nodes that do not run")
+    add_phase("stripe-results", help="store large results as stripes from now on")
     add_phase("idle", help="measure the CPU time of an idle leader and worker")
     upload = add_phase("upload", help="upload the inputs, and evaluate the graph natively")
     run = add_phase("run", help="run the graph with new salts")
@@ -91,7 +91,6 @@ def write_configuration(arguments: argparse.Namespace) -> None:
         step_count=arguments.steps or STEPS_PER_NODE * node_count,
         data_bytes=arguments.data_bytes or BYTES_PER_NODE * node_count,
         heavy_work=arguments.heavy_work,
-        node_arguments=arguments.node_argument,
     )
     layout.write_file(arguments.configuration / "layout.json")
 
@@ -102,6 +101,9 @@ def run_driver_phase(driver: Driver, arguments: argparse.Namespace) -> None:
             driver.record_hardware()
         case "start":
             driver.wait_for_cluster()
+        case "stripe-results":
+            command = ["hashfold", "cluster", "storage-policy", "--results", "stripes"]
+            driver.context.run_client(command, GATEWAY_INDEXES)
         case "idle":
             driver.measure_idle_nodes()
         case "upload":

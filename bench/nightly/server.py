@@ -71,7 +71,6 @@ class Server:
             subprocess.run([*permit_command, self.api.credentials_directory], check=False)
         command = [binary, "node"]
         command += [word for name, value in options.items() for word in (f"--{name}", str(value))]
-        command += self.layout.node_arguments
         environment = {"HASHFOLD_LOG": "warn,hashfold=info,hashfold_node::jobs=debug", **os.environ}
         with self.get_log_path(index).open("a") as log:
             process = subprocess.Popen(

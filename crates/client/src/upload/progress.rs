@@ -12,7 +12,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, sleep};
 
 /// Applies both to a request's duration and to its node's rate.
-const LAG_FACTOR: f64 = 2.5;
+const LAG_FACTOR: f64 = 4.0;
 /// A shorter delay is usually a sync or a retransmission, which another node may have too.
 const MIN_LAGGING_DURATION: Duration = Duration::from_secs(1);
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -189,7 +189,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn only_the_request_of_a_much_slower_node_lags() {
-        let requests = [("a", 100), ("b", 120), ("c", 200), ("d", 1000)];
+        let requests = [("a", 100), ("b", 120), ("c", 300), ("d", 1000)];
         assert_eq!(list_lagging_requests(&requests).await, [3]);
     }
 
@@ -208,6 +208,6 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_request_that_is_nearly_complete_does_not_lag() {
-        assert_eq!(list_lagging_requests(&[("a", 100), ("b", 100), ("c", 280)]).await, [0; 0]);
+        assert_eq!(list_lagging_requests(&[("a", 100), ("b", 100), ("c", 420)]).await, [0; 0]);
     }
 }

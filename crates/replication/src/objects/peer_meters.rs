@@ -13,7 +13,10 @@ const REPORT_LIFETIME: Duration = Duration::from_secs(15);
 const UPDATE_INTERVAL: Duration = Duration::from_millis(50);
 /// A sender lags if its latency exceeds this, and `LATENCY_FACTOR` times that of the other senders.
 const MIN_LAGGING_LATENCY: Duration = Duration::from_millis(400);
-const LATENCY_FACTOR: u32 = 2;
+const LATENCY_FACTOR: u32 = 4;
+/// It must also send this many times less. A home that is passed over lacks its copies when the next
+/// job starts, which costs more than a moderately slow upload (journal/upload-stragglers.md).
+const THROUGHPUT_FACTOR: u64 = 4;
 
 /// How fast a node sends the data of its uploads.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -147,7 +150,8 @@ impl PeerMeters {
             others.filter_map(|(_, report)| find_recent_value(Some(*report), REPORT_LIFETIME));
         let usual_latency = compute_median(speeds.clone().map(|speed| speed.latency));
         usual_latency.is_some_and(|usual| latency > usual.saturating_mul(LATENCY_FACTOR))
-            && Some(recent_bytes) < compute_median(speeds.map(|speed| speed.recent_bytes))
+            && Some(recent_bytes.saturating_mul(THROUGHPUT_FACTOR))
+                < compute_median(speeds.map(|speed| speed.recent_bytes))
     }
 }
 
@@ -174,9 +178,9 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_sender_lags_only_if_it_is_late_to_most_peers_and_sends_less_than_others() {
-        assert!(is_lagging_after([900, 1000, 1100], 10_000_000).await);
-        assert!(!is_lagging_after([900, 1000, 1100], 100_000_000).await);
-        assert!(!is_lagging_after([450, 500, 550], 10_000_000).await);
-        assert!(!is_lagging_after([100, 100, 1500], 10_000_000).await);
+        assert!(is_lagging_after([1400, 1500, 1600], 3_000_000).await);
+        assert!(!is_lagging_after([1400, 1500, 1600], 15_000_000).await);
+        assert!(!is_lagging_after([900, 1000, 1100], 3_000_000).await);
+        assert!(!is_lagging_after([100, 100, 1500], 3_000_000).await);
     }
 }
