@@ -1,7 +1,7 @@
 from collections.abc import Callable, Sequence
 from datetime import timedelta
 from pathlib import Path
-from typing import Any, TypeAlias
+from typing import Any, TypeAlias, TypeVar
 
 # Receives the uploaded bytes, the bytes to upload, the finished steps and all steps.
 _ProgressCallback: TypeAlias = Callable[[int, int, int, int], None] | None
@@ -45,6 +45,10 @@ def plan_steps(
     merge_fan_in: int,
     unsigned_encodings: Sequence[object],
 ) -> _Plan: ...
+
+_Result = TypeVar("_Result")
+
+def call_with_stack(stack_bytes: int, function: Callable[[], _Result]) -> _Result: ...
 
 class UploadedGraph:
     file_hashes: dict[str, str]

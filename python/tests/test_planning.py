@@ -8,6 +8,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
+from unittest.mock import Mock
 
 import hashfold
 import numpy as np
@@ -16,9 +17,10 @@ import xarray as xr
 from hashfold import _native
 from hashfold.arrays.array import LazyArray
 from hashfold.arrays.expressions import blocks, rechunking
-from hashfold.arrays.expressions.nodes import Reduction, Source
+from hashfold.arrays.expressions.nodes import Expression, Reduction, Source
 from hashfold.arrays.input import listing
 from hashfold.arrays.planning.descriptions import iterate_expressions
+from hashfold.arrays.planning.planner import MAX_CALLER_STACK_DEPTH
 from support import assert_agreement, create_dataset, parse_lines, write_and_open
 
 pytestmark = pytest.mark.usefixtures("cluster")
@@ -159,20 +161,35 @@ def test_repeated_operand_agrees_with_xarray(
     assert_agreement(subtract_statistic, lazy, eager, 1e-3 if dtype == "f4" else 1e-10)
 
 
-def test_long_chain_of_reductions_is_planned_or_refused(tmp_path: Path) -> None:
+@pytest.mark.parametrize("length", [MAX_CALLER_STACK_DEPTH, MAX_CALLER_STACK_DEPTH + 1, 20_000])
+def test_long_chain_of_reductions_is_planned(tmp_path: Path, length: int) -> None:
     array = write_and_open(tmp_path / "data.nc", np.arange(4.0))
-
-    def plan_chain(length: int) -> hashfold.Graph:
-        expression = array.data.expression
-        for _ in range(length):
-            expression = Reduction(expression, (), "copy", expression.dtype)
-        return hashfold.build_graph(array.copy(data=LazyArray(expression)))
-
+    expression = array.data.expression
+    for _ in range(length):
+        expression = Reduction(expression, (), "copy", expression.dtype)
     with ThreadPoolExecutor(1) as pool:
-        lines = parse_lines(pool.submit(plan_chain, 1000).result())
-        assert sum(name.startswith("copy") for name in lines) == 999
-        with pytest.raises(RecursionError, match="more than 1000 reductions"):
-            pool.submit(plan_chain, 1001).result()
+        graph = pool.submit(hashfold.build_graph, array.copy(data=LazyArray(expression))).result()
+    assert sum(name.startswith("copy") for name in parse_lines(graph)) == length - 1
+
+
+def test_loop_of_2000_reductions_agrees_with_numpy(tmp_path: Path) -> None:
+    expected = np.arange(12.0).reshape(3, 4)
+    array = write_and_open(tmp_path / "data.nc", expected)
+    values = array.data
+    for _ in range(2000):
+        values, expected = (item.max(0) + np.arange(3.0)[:, None] for item in (values, expected))
+    np.testing.assert_array_equal(array.copy(data=values).values, expected)
+
+
+def test_error_in_a_long_chain_keeps_its_type(tmp_path: Path) -> None:
+    array = write_store(tmp_path / "store", create_dataset(1)).tas
+    [source] = [x for x in iterate_expressions([array.data.expression]) if isinstance(x, Source)]
+    find_chunk = Mock(side_effect=hashfold.InvalidInputError("the chunk is corrupt"))
+    expression: Expression = Source(dataclasses.replace(source.stored, find_chunk=find_chunk))
+    for _ in range(2 * MAX_CALLER_STACK_DEPTH):
+        expression = Reduction(expression, (), "copy", expression.dtype)
+    with pytest.raises(hashfold.InvalidInputError, match="the chunk is corrupt"):
+        xr.DataArray(LazyArray(expression)).compute()
 
 
 def test_file_whose_name_looks_numbered_keeps_its_own_line(tmp_path: Path) -> None:

@@ -401,6 +401,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_class::<planner::Invocations>()?;
     module.add_function(wrap_pyfunction!(listing::list_local_files, module)?)?;
     module.add_function(wrap_pyfunction!(planner::plan_steps, module)?)?;
+    module.add_function(wrap_pyfunction!(planner::call_with_stack, module)?)?;
     module.add_function(wrap_pyfunction!(hash_file, module)?)?;
     module.add_function(wrap_pyfunction!(hash_blob, module)?)
 }

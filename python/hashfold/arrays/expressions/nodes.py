@@ -63,6 +63,8 @@ class Expression:
         self.dtype = dtype.newbyteorder("=")
         self.operands = tuple(operands)
         self.reads_files: bool = any(operand.reads_files for operand in operands)
+        # The greatest number of `Tiled` expressions on a path from this one to a source.
+        self.tiled_depth: int = max((operand.tiled_depth for operand in operands), default=0)
         # Whether all stored data is read from the tiles of `rechunking.stage_axes`.
         self.is_staged: bool = not is_origin or isinstance(self, View)
         self.is_staged &= all(item.is_staged or not item.origins for item in operands)
@@ -256,6 +258,7 @@ class Tiled(Expression):
     ) -> None:
         super().__init__(boundaries, dtype, operands, is_origin=True)
         self.reads_files = self.has_inexact_integers = False
+        self.tiled_depth += 1
 
 
 class Reduction(Tiled):

@@ -1,10 +1,12 @@
 """Turns expressions into a graph, and the graph's results into NumPy arrays."""
 
+import contextvars
+import functools
 import itertools
 import math
 import struct
-from collections.abc import Iterator, Mapping, Sequence
-from typing import Any, NamedTuple
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from typing import Any, NamedTuple, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
@@ -35,6 +37,12 @@ MERGE_FAN_IN = 16
 DOWNLOAD_BYTES = 32 << 20
 # Those of the labels and selectors that the native planner creates.
 UNSIGNED_DTYPES = [np.dtype(f"u{size}") for size in (1, 2, 4, 8)]
+# A plan with a greater `tiled_depth` runs on its own thread, where no signal interrupts it.
+MAX_CALLER_STACK_DEPTH = 128
+# An upper bound of the native planner's stack for each level of `tiled_depth`.
+STACK_BYTES_PER_LEVEL = 32 << 10
+
+Result = TypeVar("Result")
 
 
 class Tile(NamedTuple):
@@ -54,6 +62,15 @@ def get_tile_slices(expression: Tiled, coordinates: Coordinates) -> tuple[slice,
 
 def get_tile_shape(expression: Tiled, coordinates: Coordinates) -> list[int]:
     return [item.stop - item.start for item in get_tile_slices(expression, coordinates)]
+
+
+def call_planner(plan_steps: Callable[[], Result], tiled_depth: int) -> Result:
+    """Calls `plan_steps` with a stack that is large enough for `tiled_depth` levels."""
+    if tiled_depth <= MAX_CALLER_STACK_DEPTH:
+        return plan_steps()
+    context = contextvars.copy_context()
+    stack_bytes = tiled_depth * STACK_BYTES_PER_LEVEL
+    return _native.call_with_stack(stack_bytes, lambda: context.run(plan_steps))
 
 
 class Plan:
@@ -85,13 +102,17 @@ class Plan:
             Describer(self.graph, kernels, self.roots[section], descriptions[section], root_names)
             for section in sections
         ]
+        plan_steps = functools.partial(
+            _native.plan_steps,
+            self.graph._definitions,
+            describers,
+            kernels._index,
+            MERGE_FAN_IN,
+            list(map(describe_dtype, UNSIGNED_DTYPES)),
+        )
         with pause_collector(), set_variable(plan_listings, {}):
-            self._outputs, self._files, self._file_indexes, self._invocations = _native.plan_steps(
-                self.graph._definitions,
-                describers,
-                kernels._index,
-                MERGE_FAN_IN,
-                list(map(describe_dtype, UNSIGNED_DTYPES)),
+            self._outputs, self._files, self._file_indexes, self._invocations = call_planner(
+                plan_steps, max((root.tiled_depth for root in self.roots), default=0)
             )
         self.has_tiles = any(0 not in root.shape for root in self.roots)
         remote_files = []

@@ -85,8 +85,6 @@ struct Planner<'py> {
     invocations: Invocations,
     #[expect(clippy::vec_box, reason = "a step takes one, and moving it would cost more")]
     idle_lowerings: Vec<Box<Lowering>>,
-    /// How many steps are being lowered.
-    depth: usize,
     step_count: u32,
 }
 
@@ -139,7 +137,6 @@ impl<'py> Planner<'py> {
             origins: Default::default(),
             invocations: Default::default(),
             idle_lowerings: Default::default(),
-            depth: 0,
             step_count: 0,
         }
     }
@@ -243,6 +240,8 @@ impl<'py> Planner<'py> {
 type PlanRecord<'py> = (Vec<RootOutputs<'py>>, Bound<'py, PyList>, Vec<LineIndex>, Invocations);
 
 /// Adds the steps for the roots of each of `describers` to `definitions`.
+///
+/// It recurses once for each level of steps that read other steps' tiles.
 #[pyfunction]
 pub fn plan_steps<'py>(
     definitions: Bound<'py, Definitions>,
@@ -263,4 +262,18 @@ pub fn plan_steps<'py>(
     let (files, lines): (Vec<_>, _) =
         planner.files.into_iter().filter_map(|file| Some((file.object, file.line?))).unzip();
     Ok((outputs, PyList::new(python, files)?, lines, planner.invocations))
+}
+
+/// Calls `function` on a new thread whose stack has `stack_bytes`, and waits for its result.
+///
+/// The `stacker` crate would switch the current thread's stack, whose bounds Python 3.14 checks.
+#[pyfunction]
+pub fn call_with_stack(
+    python: Python<'_>,
+    stack_bytes: usize,
+    function: Py<PyAny>,
+) -> PyResult<Py<PyAny>> {
+    let builder = std::thread::Builder::new().stack_size(stack_bytes);
+    let thread = builder.spawn(move || Python::attach(|python| function.call0(python)))?;
+    python.detach(|| thread.join()).unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }

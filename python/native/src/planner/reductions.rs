@@ -12,13 +12,9 @@ use super::lowering::{Indexes, Lowering};
 use super::program::Program;
 use crate::definitions::text::{push_integer, push_integers, push_list};
 use crate::definitions::{Detail, LINE_HOLE, LineIndex, StringId};
-use pyo3::exceptions::PyRecursionError;
 use pyo3::prelude::*;
 use std::ops::Range;
 use std::rc::Rc;
-
-/// Each level of steps that read other steps' tiles takes a few kilobytes of the thread's stack.
-const MAX_DEPTH: usize = 1000;
 
 /// Reductions that share their steps. A step's result is the concatenation of their tiles.
 pub struct Group {
@@ -181,7 +177,7 @@ impl<'py> Planner<'py> {
         is_final: bool,
         label: StringId,
     ) -> PyResult<LineIndex> {
-        let mut lowering = self.take_lowering()?;
+        let mut lowering = self.take_lowering();
         let program = &mut lowering.program;
         program.text.push_str(r#""merge":{"length":"#);
         push_integer(&mut program.text, range.end - range.start);
@@ -202,7 +198,7 @@ impl<'py> Planner<'py> {
         is_final: bool,
         label: Option<StringId>,
     ) -> PyResult<LineIndex> {
-        let (mut lowering, ndim) = (self.take_lowering()?, block.len());
+        let (mut lowering, ndim) = (self.take_lowering(), block.len());
         let get_range = |axis: usize| {
             let range = group.boundaries[axis].get_range(block[axis]);
             range.start..range.end + group.overlap.filter(|_| axis + 1 == ndim).unwrap_or(0)
@@ -239,16 +235,10 @@ impl<'py> Planner<'py> {
     }
 
     /// Returns one whose program is written up to the kind of its task.
-    fn take_lowering(&mut self) -> PyResult<Box<Lowering>> {
-        self.depth += 1;
-        if self.depth > MAX_DEPTH {
-            let message =
-                format!("the array depends on a chain of more than {MAX_DEPTH} reductions");
-            return Err(PyRecursionError::new_err(message));
-        }
+    fn take_lowering(&mut self) -> Box<Lowering> {
         let mut lowering = self.idle_lowerings.pop().unwrap_or_default();
         lowering.program.text.push_str(r#"{"version":2,"task":{"#);
-        Ok(lowering)
+        lowering
     }
 
     /// The program's text is the step's arguments, one on each line.
@@ -278,7 +268,6 @@ impl<'py> Planner<'py> {
         let line = self.add_step(name, template, values, origin)?;
         lowering.clear();
         self.idle_lowerings.push(lowering);
-        self.depth -= 1;
         Ok(line)
     }
 }
