@@ -9,6 +9,7 @@ import hashfold
 import numpy as np
 import pytest
 import rasterio
+import rasterio.shutil
 import tifffile
 import xarray as xr
 from generated_files import (
@@ -20,6 +21,7 @@ from generated_files import (
     generate_values,
 )
 from hashfold.arrays.input.file_systems import TreeFileSystem
+from support import create_dataset
 
 pytestmark = [pytest.mark.usefixtures("cluster"), pytest.mark.filterwarnings("ignore")]
 
@@ -187,4 +189,27 @@ def test_truncated_sidecar_is_refused(tmp_path: Path) -> None:
     sidecar = tmp_path / "scene.tif.aux.xml"
     sidecar.write_bytes(sidecar.read_bytes()[:-5])
     with pytest.raises(hashfold.InvalidInputError, match=r"aux\.xml is truncated"):
+        hashfold.open_dataset(path)
+
+
+@pytest.mark.parametrize("name", ["tas", "mask"])
+@pytest.mark.parametrize("time_index", [0, slice(None)])
+def test_image_converted_from_netcdf_keeps_its_name_and_times(
+    tmp_path: Path, name: str, time_index: Any
+) -> None:
+    """The tags are those that `gdal_translate` writes."""
+    dataset = create_dataset(3).rename(tas=name).isel(time=time_index)
+    encoding = {"dtype": "i2", "scale_factor": 0.01, "add_offset": 280, "_FillValue": -9999}
+    dataset.to_netcdf(tmp_path / "a.nc", engine="scipy", encoding={name: encoding})
+    rasterio.shutil.copy(tmp_path / "a.nc", path := tmp_path / "scene.tif", driver="GTiff")
+    assert list(assert_agreement(path)) == [name]
+    options: dict[str, Any] = {"decode_times": False}
+    expected = xr.load_dataset(path, engine="rasterio", mask_and_scale=False, **options)
+    actual = hashfold.open_dataset(path, mask_and_scale={name: False}, **options)
+    assert_same_values(actual, expected)
+
+
+def test_several_images_are_refused(tmp_path: Path) -> None:
+    tifffile.imwrite(path := tmp_path / "scene.tif", np.r_[RAMP, RAMP], photometric="minisblack")
+    with pytest.raises(hashfold.UnsupportedFormatError, match=r"scene\.tif has several images"):
         hashfold.open_dataset(path)

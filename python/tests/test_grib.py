@@ -263,3 +263,17 @@ def test_run_lengths_are_expanded(tmp_path: Path) -> None:
     expected = np.array([0.3] * 6 + [np.nan, 0.7] + [6553.5] * 4, np.float32)
     actual = hashfold.open_dataset(write_file(tmp_path, message)).t.values
     np.testing.assert_array_equal(actual.ravel(), expected)
+
+
+@pytest.mark.parametrize(("packing", "threshold"), [("ieee", 8), ("simple", 0)])
+def test_greatest_float32_is_missing(tmp_path: Path, packing: str, threshold: int) -> None:
+    values = np.where(threshold > RAMP, RAMP, np.finfo(np.float32).max)
+    path = write_file(tmp_path, encode_message(values, packingType=f"grid_{packing}"))
+    assert assert_agreement(path).t.count() == threshold
+
+
+@pytest.mark.parametrize("flags", [15, 46])
+def test_signed_or_padded_ccsds_samples_are_refused(tmp_path: Path, flags: int) -> None:
+    message = encode_message(RAMP, packingType="grid_ccsds", ccsdsFlags=flags)
+    with pytest.raises(hashfold.UnsupportedFormatError, match=f"ccsdsFlags={flags}"):
+        hashfold.open_dataset(write_file(tmp_path, message))

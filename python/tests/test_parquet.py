@@ -1,6 +1,8 @@
 """Parquet files have exactly the values of pyarrow, or are refused."""
 
 import struct
+import subprocess
+import sys
 from pathlib import Path
 from typing import Any
 
@@ -142,6 +144,16 @@ def test_column_of_nulls_takes_the_type_of_other_files(
     assert_agreement(actual, pa.concat_tables(tables, promote_options="default"))
 
 
+@pytest.mark.parametrize("values", [[1.5], ["snow"], np.array([0], "M8[ms]")])
+@pytest.mark.parametrize("step", [1, -1])
+def test_column_that_a_file_lacks_is_null(tmp_path: Path, values: Any, step: int) -> None:
+    tables = [pa.table({"t": [1.0], "snow": values}), pa.table({"t": [2.0, 3.0]})][::step]
+    for index, table in enumerate(tables):
+        pq.write_table(table, tmp_path / f"{index}.parquet")
+    actual = hashfold.open_dataset(tmp_path / "*.parquet", concat_dim="index")
+    assert_agreement(actual, pa.concat_tables(tables, promote_options="default"))
+
+
 def encode_thrift(value: Any) -> tuple[int, bytes]:
     """The type code and the compact encoding. `np.int64` is `i64`, and `int` is `i32`."""
     if isinstance(value, dict):
@@ -190,3 +202,43 @@ def test_small_row_groups_share_a_step(cluster: hashfold.Client, tmp_path: Path)
         for index in range(199):
             writer.write_table(table.slice(index * (index + 1) // 2, index + 1))
     assert count_executions(cluster, hashfold.open_dataset(tmp_path / "a.parquet").t.mean()) <= 3
+
+
+def write_damaged_file(directory: Path, valid_bytes: bytes, damaged_bytes: bytes) -> Path:
+    """Replaces the only occurrence of `valid_bytes` in a file with the `int64` column `t`."""
+    table, path = pa.table({"t": [1, None, 3, 4, 5]}), directory / "a.parquet"
+    options = {"compression": "none", "data_page_version": "2.0", "use_dictionary": False}
+    pq.write_table(table, path, store_schema=False, **options)
+    prefix, suffix = path.read_bytes().split(valid_bytes)
+    path.write_bytes(prefix + damaged_bytes + suffix)
+    return path
+
+
+def test_column_chunk_of_another_type_is_refused(tmp_path: Path) -> None:
+    """pyarrow would abort the process when it decodes the chunk's statistics."""
+    path = write_damaged_file(tmp_path, b"\x1c\x15\x04\x19", b"\x1c\x15\x06\x19")
+    with pytest.raises(hashfold.InvalidInputError, match=r"a\.parquet has the type INT96"):
+        hashfold.open_dataset(path)
+
+
+def test_column_chunk_at_a_negative_offset_is_refused(tmp_path: Path) -> None:
+    path = write_damaged_file(tmp_path, b"\x26\x08\x3c", b"\x26\x09\x3c")
+    with pytest.raises(hashfold.UnsupportedFormatError, match=r"is not within .*a\.parquet"):
+        hashfold.open_dataset(path).compute()
+
+
+@pytest.mark.parametrize("row_count", [-5, 0, 4])
+def test_row_group_with_a_wrong_row_count_is_refused(tmp_path: Path, row_count: int) -> None:
+    encoded_count = bytes([2 * row_count if row_count >= 0 else -2 * row_count - 1])
+    path = write_damaged_file(tmp_path, b"\x16\x0a\x26", b"\x16" + encoded_count + b"\x26")
+    with pytest.raises(hashfold.InvalidInputError, match=f"has 5 values, expected {row_count}"):
+        hashfold.open_dataset(path).compute()
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="pyarrow aborts the process")
+def test_schema_that_contradicts_the_level_histograms_is_refused(tmp_path: Path) -> None:
+    """The optional column is declared as required."""
+    path = write_damaged_file(tmp_path, b"\x25\x02\x18\x01t", b"\x25\x00\x18\x01t")
+    program = "import sys, hashfold; hashfold.open_dataset(sys.argv[1])"
+    process = subprocess.run([sys.executable, "-c", program, path], capture_output=True, text=True)
+    assert process.returncode == 1 and "InvalidInputError" in process.stderr

@@ -166,6 +166,7 @@ class Opener:
     options: dict[str, Any]
     cache: FileCache
     chunks: Any
+    concat_dim: Any
     preprocess: Callable[[xr.Dataset], xr.Dataset] | None
 
     def index_files(self, files: Sequence[StoredFile]) -> list[StoredFile]:
@@ -203,7 +204,9 @@ class Opener:
 
     def _open_file_parts(self, files: Sequence[StoredFile]) -> Iterator[Part]:
         dropped_names = np.ravel(self.options.get("drop_variables", [])).tolist()
-        datasets = complete_tables(files, map(self._open_file, files), dropped_names)
+        datasets = complete_tables(
+            files, map(self._open_file, files), dropped_names, self.concat_dim
+        )
         for file, dataset in zip(files, datasets, strict=True):
             with name_file(file.path):
                 part = self._prepare_part(file.file_system, file.path, dataset)
@@ -286,7 +289,7 @@ def open_dataset(
     )
     is_nested = options.get("combine") == "nested"
     with open_cache(topic) as cache, open_cache("chunks") as chunk_cache:
-        opener = Opener(file_options, cache, chunks, preprocess)
+        opener = Opener(file_options, cache, chunks, concat_dim, preprocess)
         combiner = Combiner(Comparer(chunk_cache), **combining_options)
 
         def combine_parts(parts: list[Part]) -> xr.Dataset:

@@ -142,9 +142,24 @@ def decode_image(values: Any, image: Image, dtype: np.dtype[Any]) -> Any:
     return decoded * scales + offsets if (scales != 1).any() or offsets.any() else decoded
 
 
-def open_geotiff(file: StoredFile, options: Mapping[str, Any]) -> xr.Dataset:
+def describe_image(gdal_dataset: Any, options: Mapping[str, Any]) -> tuple[str, bool, xr.Dataset]:
+    """The variable's name, whether it is decoded, and rioxarray's dataset with loaded coordinates.
+
+    An image that GDAL converted from NetCDF has that variable's name, and its first dimension.
+    """
+    name = (gdal_dataset.tags() | gdal_dataset.tags(1)).get("NETCDF_VARNAME", VARIABLE_NAME)
     masks = options.get("mask_and_scale", True)
-    is_decoded = bool(masks.get(VARIABLE_NAME, True) if isinstance(masks, Mapping) else masks)
+    is_decoded = bool(masks.get(name, True) if isinstance(masks, Mapping) else masks)
+    decoding = {key: options[key] for key in ("decode_times", "decode_timedelta") if key in options}
+    with xr.open_dataset(
+        gdal_dataset.name, engine="rasterio", mask_and_scale=is_decoded, **decoding
+    ) as dataset:
+        for coordinate in dataset.coords.variables.values():
+            coordinate.load()
+        return name, is_decoded, dataset
+
+
+def open_geotiff(file: StoredFile, options: Mapping[str, Any]) -> xr.Dataset:
     import_reader("rioxarray", file, "geotiff")
     sidecars, (pages, parts) = find_sidecars(file), tiff.read_directories(file)
     mask_pages = [(file, page) for page in pages if page.is_mask and not page.is_reduced]
@@ -156,14 +171,11 @@ def open_geotiff(file: StoredFile, options: Mapping[str, Any]) -> xr.Dataset:
     with (
         open_local_copy(file, sidecars, parts) as path,
         import_reader("rasterio", file, "geotiff").open(path) as gdal_dataset,
-        xr.open_dataset(path, engine="rasterio", mask_and_scale=is_decoded) as dataset,
     ):
-        image = Image(file, gdal_dataset, mask_pages)
-        variable = dataset.variables.get(VARIABLE_NAME)
-        if variable is None or variable.dims != ("band", "y", "x"):
-            raise UnsupportedFormatError(
-                f"{file.path} has several images, or NetCDF's dimensions in its tags"
-            )
+        if gdal_dataset.subdatasets:
+            raise UnsupportedFormatError(f"{file.path} has several images")
+        name, is_decoded, dataset = describe_image(gdal_dataset, options)
+        image, variable = Image(file, gdal_dataset, mask_pages), dataset.variables[name]
         values = read_bands(image, file, pages[0], VARIABLE_NAME)
         # GDAL reads `float16` as `float32`.
         values = values.astype(image.dataset.dtypes[0])
@@ -173,6 +185,6 @@ def open_geotiff(file: StoredFile, options: Mapping[str, Any]) -> xr.Dataset:
         # On a result that is written to a file, a range would mask valid values.
         omitted_keys = RANGE_ATTRIBUTES if is_decoded else ()
         attributes = {key: item for key, item in variable.attrs.items() if key not in omitted_keys}
-        variables = {VARIABLE_NAME: xr.Variable(variable.dims, values, attributes, encoding)}
-        result = xr.Dataset(variables, dataset.coords.to_dataset().load().coords, dataset.attrs)
+        variables = {name: xr.Variable(variable.dims, values, attributes, encoding)}
+        result = xr.Dataset(variables, dataset.coords, dataset.attrs)
         return result.drop_vars(options.get("drop_variables", ()), errors="ignore")

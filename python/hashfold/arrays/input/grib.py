@@ -26,6 +26,11 @@ GRID_SECTION, REPRESENTATION_SECTION, BITMAP_SECTION, DATA_SECTION = 3, 5, 6, 7
 OWN_BITMAP, PREVIOUS_BITMAP = b"\0", b"\xfe"
 # The data representation templates that `procedures/arrays/src/grib.rs` decodes.
 TEMPLATES = (0, 2, 3, 4, 40, 41, 42, 200)
+CCSDS_TEMPLATE, CCSDS_FLAGS_OFFSET = 42, 21
+# Signed samples, and padded intervals. ecCodes does not decode its own messages with these flags.
+UNSUPPORTED_CCSDS_FLAGS = 0x01 | 0x20
+# cfgrib makes ecCodes write it at missing points, and then replaces it by NaN wherever it occurs.
+MISSING_VALUE = np.finfo(np.float32).max
 
 # In cfgrib: a message's offset, with the field's index unless that is 0.
 FieldId = int | tuple[int, int]
@@ -35,14 +40,16 @@ class Field(NamedTuple):
     # The sections 5 to 7, from the section of an earlier field's bitmap if it reuses that.
     chunk: Chunk
     grid_section: bytes
-    template: int
+    # Section 5, with its header.
+    representation_section: bytes
 
 
 def list_fields(
     file: StoredFile, stream: IO[bytes], message_offset: int, size: int
 ) -> Iterator[tuple[FieldId, Field]]:
     offset, end = message_offset + INDICATOR_BYTES, message_offset + size - len(END_MARKER)
-    index, number, start, bitmap_offset, grid_section, template = 0, 0, offset, offset, b"", 0
+    index, number, start, bitmap_offset = 0, 0, offset, offset
+    grid_section = representation_section = b""
     while offset < end or number != DATA_SECTION:
         stream.seek(offset)
         header = stream.read(SECTION_HEADER_BYTES)
@@ -52,7 +59,8 @@ def list_fields(
         if number == GRID_SECTION:
             grid_section = stream.read(section_size - SECTION_HEADER_BYTES)
         elif number == REPRESENTATION_SECTION:
-            start, template = offset, int.from_bytes(stream.read(6)[4:])
+            start = offset
+            representation_section = header + stream.read(section_size - SECTION_HEADER_BYTES)
         elif number == BITMAP_SECTION:
             indicator = stream.read(1)
             bitmap_offset = offset if indicator == OWN_BITMAP else bitmap_offset
@@ -60,7 +68,8 @@ def list_fields(
         offset += section_size
         if number == DATA_SECTION:
             field_id = (message_offset, index) if index else message_offset
-            yield field_id, Field(Chunk(file, start, offset - start), grid_section, template)
+            chunk = Chunk(file, start, offset - start)
+            yield field_id, Field(chunk, grid_section, representation_section)
             index += 1
 
 
@@ -113,9 +122,26 @@ def read_grid(array: Any, field_id: FieldId, grid_section: bytes, is_compared: b
     return Grid(points, has_alternating_rows, bool(message.get("jPointsAreConsecutive")))
 
 
+def check_packing(file: StoredFile, name: str, field: Field) -> None:
+    section = field.representation_section
+    template = int.from_bytes(section[9:11])
+    flags = int.from_bytes(section[CCSDS_FLAGS_OFFSET:][:1])
+    if template not in TEMPLATES:
+        raise UnsupportedFormatError(
+            f"{name} in {file.path} has the unsupported data representation template "
+            f"5.{template} at offset {field.chunk.offset}; convert it with "
+            "`grib_set -r -s packingType=grid_ccsds`"
+        )
+    if template == CCSDS_TEMPLATE and flags & UNSUPPORTED_CCSDS_FLAGS:
+        raise UnsupportedFormatError(
+            f"{name} in {file.path} has ccsdsFlags={flags} at offset {field.chunk.offset}; signed "
+            "samples and padded intervals are not supported"
+        )
+
+
 def read_fields(
     file: StoredFile, fields: Mapping[FieldId, Field], name: str, variable: Any, options: Any
-) -> LazyArray:
+) -> Any:
     """`variable` is cfgrib's. It has the coordinates of its first field, whatever the others'."""
     array, grid_fields = variable.data, dict[bytes, FieldId]()
     field_ids = {position: items[0] for position, items in array.field_id_index.items()}
@@ -125,12 +151,7 @@ def read_fields(
                 f"{name} in {file.path} has no GRIB2 message at offset {field_id}; convert "
                 "edition 1 with `grib_set -s edition=2`"
             )
-        if field.template not in TEMPLATES:
-            raise UnsupportedFormatError(
-                f"{name} in {file.path} has the unsupported data representation template "
-                f"5.{field.template} at offset {field.chunk.offset}; convert it with "
-                "`grib_set -r -s packingType=grid_ccsds`"
-            )
+        check_packing(file, name, field)
         grid_fields.setdefault(field.grid_section, field_id)
     grids = {
         section: read_grid(array, field_id, section, len(grid_fields) > 1)
@@ -170,7 +191,8 @@ def read_fields(
         # The options select the messages, so one name can stand for different ones.
         group=_native.hash_blob(repr(field_ids).encode()),
     )
-    return LazyArray(Source(stored))
+    values: Any = LazyArray(Source(stored))
+    return np.where(values == MISSING_VALUE, np.float32(np.nan), values)
 
 
 def open_grib(file: StoredFile, options: Mapping[str, Any]) -> xr.Dataset:

@@ -14,7 +14,7 @@ from hashfold.arrays.expressions.nodes import MAX_EXACT_INTEGER, Source
 from hashfold.arrays.expressions.storage import Chunk, Encoding, StoredArray, StoredFile
 from hashfold.arrays.input.foreign import import_reader
 from hashfold.arrays.input.versions import open_version
-from hashfold.errors import UnsupportedFormatError
+from hashfold.errors import InvalidInputError, UnsupportedFormatError
 
 DIMENSION = "index"
 UNNAMED_INDEX = "__index_level_0__"
@@ -78,15 +78,29 @@ def load_column(file: StoredFile, name: str, column: Any) -> Any:
     return values
 
 
+def check_column_chunk(label: str, column: Any, physical_type: str, row_count: int) -> None:
+    """Fails if the footer contradicts itself. `label` names the chunk."""
+    # pyarrow aborts the process if it decodes the statistics of such a chunk.
+    if column.physical_type != physical_type:
+        raise InvalidInputError(
+            f"{label} has the type {column.physical_type}, expected {physical_type}"
+        )
+    if column.num_values != row_count:
+        raise InvalidInputError(f"{label} has {column.num_values} values, expected {row_count}")
+
+
 def index_column(file: StoredFile, reader: Any, name: str, dtype: np.dtype[Any]) -> Any:
     metadata, parts = reader.metadata, list[LazyArray]()
     index = reader.reader.column_paths.index([name])
     groups = {item: metadata.row_group(item) for item in range(metadata.num_row_groups)}
-    columns = {key: group.column(index) for key, group in groups.items() if group.num_rows > 0}
+    columns = {key: group.column(index) for key, group in groups.items()}
+    physical_type = reader.schema.column(index).physical_type
+    for key, column in columns.items():
+        label = f"row group {key} of {name} in {file.path}"
+        check_column_chunk(label, column, physical_type, groups[key].num_rows)
+    columns = {key: column for key, column in columns.items() if column.num_values > 0}
     is_optional = reader.schema.column(index).max_definition_level > 0
-    stored_type = (
-        "u" * (dtype.kind == "u") + PHYSICAL_TYPES[reader.schema.column(index).physical_type]
-    )
+    stored_type = "u" * (dtype.kind == "u") + PHYSICAL_TYPES[physical_type]
     # As in pandas.
     if dtype.kind != "f" and is_optional and has_nulls(reader, index, [*columns.values()]):
         dtype = np.dtype(np.float64)
@@ -100,7 +114,7 @@ def index_column(file: StoredFile, reader: Any, name: str, dtype: np.dtype[Any])
         for group_index in group_indexes:
             column = columns[group_index]
             chunk = Chunk(file, find_first_page(column), column.total_compressed_size)
-            if column.file_path or not 0 < chunk.size <= file.size - chunk.offset:
+            if column.file_path or not 0 <= chunk.offset < chunk.offset + chunk.size <= file.size:
                 raise UnsupportedFormatError(
                     f"row group {group_index} of {name} is not within {file.path}"
                 )

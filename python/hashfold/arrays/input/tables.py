@@ -44,11 +44,18 @@ def add_column(dataset: xr.Dataset, name: str, value: Any, is_loaded: bool) -> N
         dataset[name] = DIMENSION, convert_to_lazy(values)
 
 
-def add_untyped_columns(datasets: Sequence[xr.Dataset]) -> None:
-    """A column of only nulls takes the type that it has in another file."""
+def add_null_columns(datasets: Sequence[xr.Dataset], is_concatenated: bool) -> None:
+    """A column of only nulls takes the type that it has in another file.
+
+    If `is_concatenated`, an absent loaded column is one too, since xarray fills only the others.
+    """
     examples = {name: item for item in reversed(datasets) for name in item.variables}
+    loaded_names = [
+        str(name) for name, item in examples.items() if name in item.coords and name != DIMENSION
+    ]
     for dataset in datasets:
-        for name in dataset.encoding[TABLE_KEY].untyped_names:
+        absent_names = [x for x in loaded_names if is_concatenated and x not in dataset.variables]
+        for name in dict.fromkeys([*dataset.encoding[TABLE_KEY].untyped_names, *absent_names]):
             example = examples.get(name)
             dtype = np.dtype(float) if example is None else example.variables[name].dtype
             value = np.array([None], dtype if dtype.kind in "fmMO" else float)
@@ -77,7 +84,10 @@ def add_default_indexes(datasets: Sequence[xr.Dataset]) -> None:
 
 
 def complete_tables(
-    files: Sequence[StoredFile], datasets: Iterable[xr.Dataset], dropped_names: Collection[str]
+    files: Sequence[StoredFile],
+    datasets: Iterable[xr.Dataset],
+    dropped_names: Collection[str],
+    concat_dim: Any,
 ) -> Iterator[xr.Dataset]:
     """Yields `datasets`, those of `files`. From the first Parquet file on, it opens all at once."""
     pairs = zip(files, datasets, strict=True)
@@ -88,8 +98,8 @@ def complete_tables(
         remaining = [(file, dataset), *pairs]
         tables = [item for _, item in remaining if TABLE_KEY in item.encoding]
         paths = [file.path for file, item in remaining if TABLE_KEY in item.encoding]
-        add_untyped_columns(tables)
         add_partition_columns(tables, paths, dropped_names)
+        add_null_columns(tables, isinstance(concat_dim, str) and concat_dim == DIMENSION)
         add_default_indexes(tables)
         for _, item in remaining:
             item.encoding.pop(TABLE_KEY, None)
