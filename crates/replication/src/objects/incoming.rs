@@ -10,7 +10,7 @@ use hashfold_store::{BlobWriter, CHUNK_BYTES, Error, Retention, ShardWriter};
 use parking_lot::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::{collections::VecDeque, sync::Arc, time::Duration};
-use tokio::sync::Semaphore;
+use tokio::sync::{OnceCell, Semaphore};
 use tokio::time::Instant;
 
 /// Each upload may have one chunk in flight, and all uploads of a node this many more.
@@ -21,7 +21,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
 const MAX_INCOMING_UPLOAD_COUNT: u64 = 1024;
 /// Each takes a thread. With hundreds of those, a core has no time for heartbeats.
 const CONCURRENT_WRITE_COUNT: usize = 4;
-const REMEMBERED_ABORT_COUNT: usize = 4096;
+const MAX_CLOSED_UPLOAD_COUNT: usize = 4096;
 /// A report that an upload gave this node up counts for this multiple of the lag.
 const LAG_PERIOD_FACTOR: u32 = 4;
 /// One report may stem from the stall of one connection.
@@ -31,10 +31,50 @@ const MAX_LAG_PERIOD: Duration = Duration::from_secs(10);
 /// A sender that has given this node up, and how long it had waited.
 type LagReport = (NodeIndex, Duration);
 
+/// The nodes that have synced their copies, each with the blob's handle.
+pub type SyncedCopies = Vec<(NodeIndex, Handle)>;
+
+enum ClosedUpload {
+    /// Its sync has started or ended.
+    Finished(Arc<IncomingUpload>),
+    Aborted(Option<LagReport>),
+}
+
+#[derive(Default)]
+struct UploadTable {
+    open_uploads: Map<UploadId, Arc<IncomingUpload>>,
+    /// The latest last. Messages are unordered and may repeat, and a late one must not start a new copy.
+    closed_uploads: VecDeque<(UploadId, ClosedUpload)>,
+}
+
+impl UploadTable {
+    fn find_closed_upload(&self, id: UploadId) -> Option<&ClosedUpload> {
+        self.closed_uploads.iter().rfind(|(other, _)| *other == id).map(|(_, upload)| upload)
+    }
+
+    /// Returns the upload if it was open.
+    fn close_upload(&mut self, id: UploadId, closed: ClosedUpload) -> Option<Arc<IncomingUpload>> {
+        if self.closed_uploads.len() == MAX_CLOSED_UPLOAD_COUNT {
+            self.closed_uploads.pop_front();
+        }
+        self.closed_uploads.push_back((id, closed));
+        self.open_uploads.remove(&id)
+    }
+
+    /// Returns the upload unless it is unknown or aborted.
+    fn start_finish(&mut self, id: UploadId) -> Option<Arc<IncomingUpload>> {
+        if let Some(upload) = self.open_uploads.get(&id) {
+            return self.close_upload(id, ClosedUpload::Finished(upload.clone()));
+        }
+        match self.find_closed_upload(id)? {
+            ClosedUpload::Finished(upload) => Some(upload.clone()),
+            ClosedUpload::Aborted(_) => None,
+        }
+    }
+}
+
 pub struct IncomingUploads {
-    uploads: Mutex<Map<UploadId, Arc<IncomingUpload>>>,
-    /// The latest last. An abort may overtake chunks, which must not start a new copy.
-    aborted_uploads: Mutex<VecDeque<(UploadId, Option<LagReport>)>>,
+    table: Mutex<UploadTable>,
     /// The senders that have given this node up, each with the time until which that counts.
     lag_reports: Mutex<Map<NodeIndex, Instant>>,
     pub(super) started_count: AtomicU64,
@@ -46,11 +86,9 @@ pub struct IncomingUploads {
 impl Default for IncomingUploads {
     fn default() -> Self {
         let write_permits = Semaphore::new(CONCURRENT_WRITE_COUNT);
-        let (uploads, aborted_uploads, lag_reports, started_count, peer_meters) =
-            Default::default();
+        let (table, lag_reports, started_count, peer_meters) = Default::default();
         Self {
-            uploads,
-            aborted_uploads,
+            table,
             lag_reports,
             started_count,
             peer_meters,
@@ -70,7 +108,7 @@ impl IncomingUploads {
 
     #[cfg(test)]
     pub fn count_uploads(&self) -> usize {
-        self.uploads.lock().len()
+        self.table.lock().open_uploads.len()
     }
 }
 
@@ -93,6 +131,7 @@ pub struct IncomingUpload {
     pub writer: Mutex<Option<UploadWriter>>,
     has_successor_failed: AtomicBool,
     is_active: AtomicBool,
+    finish_reply: OnceCell<Option<SyncedCopies>>,
 }
 
 impl State {
@@ -118,18 +157,19 @@ impl State {
         create_writer: impl FnOnce() -> hashfold_store::Result<UploadWriter>,
     ) -> Option<Arc<IncomingUpload>> {
         self.repair.record_upload_activity();
-        let mut uploads = self.incoming_uploads.uploads.lock();
-        if let Some(upload) = uploads.get(&id) {
+        let mut table = self.incoming_uploads.table.lock();
+        if let Some(upload) = table.open_uploads.get(&id) {
             upload.is_active.store(true, Relaxed);
             return Some(upload.clone());
         }
-        let aborted_uploads = self.incoming_uploads.aborted_uploads.lock();
-        if let Some((_, lag)) = aborted_uploads.iter().rfind(|(other, _)| *other == id) {
-            // The chunk shows that the link still has a backlog.
-            self.incoming_uploads.record_lag(*lag);
+        if let Some(closed) = table.find_closed_upload(id) {
+            if let ClosedUpload::Aborted(report) = closed {
+                // The chunk shows that the link still has a backlog.
+                self.incoming_uploads.record_lag(*report);
+            }
             return None;
         }
-        drop(aborted_uploads);
+        let uploads = &mut table.open_uploads;
         let mut counts = Map::from_iter([(tenant, 0)]);
         uploads.values().for_each(|upload| *counts.entry(upload.tenant).or_default() += 1);
         let limit =
@@ -143,6 +183,7 @@ impl State {
             writer: Mutex::new(writer.and_then(log_storage_error)),
             has_successor_failed: AtomicBool::new(false),
             is_active: AtomicBool::new(true),
+            finish_reply: OnceCell::new(),
         });
         uploads.insert(id, upload.clone());
         let (state, weak_upload) = (self.clone(), Arc::downgrade(&upload));
@@ -151,13 +192,26 @@ impl State {
             {
                 tokio::time::sleep(IDLE_TIMEOUT).await;
             }
-            state.close_upload(id);
+            let upload = state.incoming_uploads.table.lock().open_uploads.remove(&id);
+            // Deletes the partial file outside the lock.
+            drop(upload);
         });
         Some(upload)
     }
 
-    pub fn close_upload(&self, id: UploadId) -> Option<Arc<IncomingUpload>> {
-        self.incoming_uploads.uploads.lock().remove(&id)
+    /// Closes upload `id`, and calls `finish` with it and its writer. A repeated request gets the same
+    /// reply, since its sender takes the first one that arrives.
+    pub async fn finish_upload<F: Future<Output = Option<SyncedCopies>>>(
+        &self,
+        id: UploadId,
+        finish: impl FnOnce(Arc<IncomingUpload>, Option<UploadWriter>) -> F,
+    ) -> Option<SyncedCopies> {
+        let upload = self.incoming_uploads.table.lock().start_finish(id)?;
+        let start_sync = || {
+            let writer = upload.writer.lock().take();
+            finish(upload.clone(), writer)
+        };
+        upload.finish_reply.get_or_init(start_sync).await.clone()
     }
 }
 
@@ -220,15 +274,25 @@ pub async fn handle_finish(
     state: Arc<State>,
     _sender: NodeIndex,
     request: FinishUpload,
-) -> Option<Vec<(NodeIndex, Handle)>> {
-    let upload = state.close_upload(request.upload)?;
+) -> Option<SyncedCopies> {
+    let id = request.upload;
+    state.finish_upload(id, |upload, writer| finish_replicas(&state, upload, writer, request)).await
+}
+
+/// Syncs the local replica and those of the successors.
+async fn finish_replicas(
+    state: &State,
+    upload: Arc<IncomingUpload>,
+    writer: Option<UploadWriter>,
+    request: FinishUpload,
+) -> Option<SyncedCopies> {
     let size_bytes = request.chunk_count.checked_mul(CHUNK_BYTES)?;
     let finish_successors = async {
         let (next, successors) = upload.find_successor(&request.successors)?;
         state.call(next, FinishUpload { successors, ..request.clone() }, size_bytes).await
     };
     let finish_locally = async {
-        let UploadWriter::Replica(writer) = upload.writer.lock().take()? else { return None };
+        let UploadWriter::Replica(writer) = writer? else { return None };
         // The writer detects a gap, but not a missing tail.
         writer.has_chunk(request.chunk_count.checked_sub(1)?).then_some(())?;
         match writer.finish(request.expected_hash, Retention::Durable(request.position)).await {
@@ -250,12 +314,8 @@ pub async fn handle_abort(
     request: AbortUpload,
 ) -> Option<()> {
     let report = request.lag.map(|lag| (sender, lag));
-    let mut aborted_uploads = state.incoming_uploads.aborted_uploads.lock();
-    if aborted_uploads.len() == REMEMBERED_ABORT_COUNT {
-        aborted_uploads.pop_front();
-    }
-    aborted_uploads.push_back((request.upload, report));
-    drop(aborted_uploads);
-    state.incoming_uploads.record_lag(report);
-    state.close_upload(request.upload).map(drop)
+    let (uploads, closed) = (&state.incoming_uploads, ClosedUpload::Aborted(report));
+    let upload = uploads.table.lock().close_upload(request.upload, closed);
+    uploads.record_lag(report);
+    upload.map(drop)
 }

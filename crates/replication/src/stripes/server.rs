@@ -39,16 +39,20 @@ async fn handle_finish_shard(
     _sender: NodeIndex,
     FinishShard { upload, stripe, chunk_hashes }: FinishShard,
 ) -> Option<()> {
-    let upload = state.close_upload(upload)?;
-    let UploadWriter::Shard(writer) = upload.writer.lock().take()? else { return None };
-    let _write = state.begin_write().await?;
-    state.collector.cancel_marks([stripe.handle.hash].into_iter()).await;
-    let size_bytes = chunk_hashes.len() as u64;
-    let hashes = state.run_work(size_bytes, move |_| ChunkHashes::new(stripe.handle, chunk_hashes));
-    log_storage_error(writer.finish(stripe, log_storage_error(hashes.await)?).await)?;
-    state.reactivate_shards(stripe.handle.hash);
-    state.stripes.new_hashes.lock().push(stripe.handle.hash);
-    Some(())
+    let state = &state;
+    let sync_shard = |_, writer| async move {
+        let UploadWriter::Shard(writer) = writer? else { return None };
+        let _write = state.begin_write().await?;
+        state.collector.cancel_marks([stripe.handle.hash].into_iter()).await;
+        let size_bytes = chunk_hashes.len() as u64;
+        let hashes =
+            state.run_work(size_bytes, move |_| ChunkHashes::new(stripe.handle, chunk_hashes));
+        log_storage_error(writer.finish(stripe, log_storage_error(hashes.await)?).await)?;
+        state.reactivate_shards(stripe.handle.hash);
+        state.stripes.new_hashes.lock().push(stripe.handle.hash);
+        Some(vec![(state.local_index, stripe.handle)])
+    };
+    state.finish_upload(upload, sync_shard).await.map(drop)
 }
 
 async fn handle_confirm_shard(

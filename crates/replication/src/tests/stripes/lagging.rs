@@ -1,7 +1,9 @@
 //! Uploads over uneven links, as stripes and as replicas.
 
 use super::*;
-use hashfold_model::Stripe;
+use crate::messages::AbortUpload;
+use hashfold_model::{MemberRole, Stripe};
+use hashfold_transport::simulated::Conditions;
 
 const LINK_BYTES_PER_SECOND: u32 = 20 << 20;
 const SLOW_LINK_BYTES_PER_SECOND: u32 = 256 << 10;
@@ -179,5 +181,115 @@ async fn a_uniformly_slow_cluster_replaces_hardly_any_holder() {
         let misplaced_count = blobs.len() - blobs.iter().filter(is_placed).count();
         // The ring gives some nodes twice the mean number of replicas.
         assert!(misplaced_count <= blobs.len() / 50, "{misplaced_count} of {size_bytes} bytes");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeated_messages_replace_no_holder_and_leave_no_partial_copy() {
+    let cluster = start_limited_cluster(18, LINK_BYTES_PER_SECOND);
+    let max_delay = Duration::from_millis(30);
+    let conditions = Conditions { duplication_probability: 1.0, max_delay, ..Default::default() };
+    cluster.network.set_conditions(conditions);
+    for seed in 0..8 {
+        let size_bytes = [LARGE_BLOB_BYTES, (2 << 20) + 1][seed as usize % 2];
+        let blob = (create_blob(seed, size_bytes), get_home_position());
+        cluster.upload_at_home(&blob.0, blob.1).await;
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(cluster.count_incoming_uploads(), 0, "seed = {seed}");
+        assert!(cluster.is_stripe_placed(&blob) || cluster.is_replicated(&blob), "seed = {seed}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn replicas_span_two_failure_domains_although_all_others_lag() {
+    let cluster = start_limited_cluster(7, LINK_BYTES_PER_SECOND);
+    cluster.update_members(|members| {
+        let get_zone = |index: NodeIndex| [0, 0, 0, 1, 1, 2, 2][index as usize];
+        members.iter_mut().for_each(|m| m.failure_domain = format!("zone-{}", get_zone(m.index)))
+    });
+    for seed in 0..12 {
+        for (sender, node) in [0, 1].into_iter().flat_map(|s| (3..7).map(move |node| (s, node))) {
+            let report = AbortUpload { upload: 0, lag: Some(Duration::from_secs(10)) };
+            cluster.get_replication(sender).state.call(node, report, 0).await;
+        }
+        assert!(cluster.get_replication(3).state.is_lagging());
+        let blob = create_blob(seed, REPLICATED_BLOB_BYTES);
+        cluster
+            .upload_at_home(&blob, ClusterView::find_owned_position(seed as u32 % 3, seed))
+            .await;
+        let (hash, state) = (blob.handle().hash, &cluster.get_replication(HOME).state);
+        let record = state.read_records::<ObjectRecord>(&[hash]).await.remove(0).unwrap();
+        let (holders, stored) = (record.placement.holders, cluster.list_object_holders(&hash));
+        assert!(holders.len() >= 3 && holders.iter().any(|node| *node >= 3), "{holders:?}");
+        assert!(holders.iter().all(|node| stored.contains(node)), "{holders:?}, {stored:?}");
+    }
+}
+
+/// Returns a striped and a replicated blob, each with a substitute that defers its handoff as long as
+/// the cluster runs, and those substitutes.
+async fn upload_to_substitutes(cluster: &TestCluster) -> ([(Object, Position); 2], NodeList) {
+    let (_, position) = (cluster.slow_down_second_holder(), get_home_position());
+    let blobs = [create_blob(1, STRIPED_BLOB_BYTES), create_blob(2, REPLICATED_BLOB_BYTES)];
+    for blob in &blobs {
+        cluster.upload_at_home(blob, position).await;
+    }
+    cluster.network.heal();
+    for node in &cluster.nodes {
+        let state = node.replication.state.clone();
+        node.tasks.spawn(async move {
+            loop {
+                state.repair.record_upload_activity();
+                sleep(Duration::from_secs(1)).await;
+            }
+        });
+    }
+    sleep(Duration::from_secs(30)).await;
+    let mut substitutes = cluster.list_shard_holders(&blobs[0]);
+    substitutes.retain(|node| !cluster.select_stripe_holders(position).contains(node));
+    let replica_holders = cluster.list_object_holders(&blobs[1].handle().hash).into_iter();
+    let expected_holders = cluster.list_expected_holders(position);
+    substitutes.extend(replica_holders.filter(|node| !expected_holders.contains(node)));
+    assert_eq!(substitutes.len(), 2);
+    (blobs.map(|blob| (blob, position)), substitutes)
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_node_is_healthy_again_before_the_copy_of_a_lost_substitute_is_replaced() {
+    for index in 0..2 {
+        let mut cluster = start_limited_cluster(24, LINK_BYTES_PER_SECOND);
+        let ([striped, replicated], substitutes) = upload_to_substitutes(&cluster).await;
+        cluster.wipe_node(substitutes[index]);
+        cluster.wait_until("all nodes are healthy", |c| c.count_unhealthy_nodes() == 0).await;
+        assert_eq!(cluster.list_shard_holders(&striped.0).len(), 16, "index = {index}");
+        let holders = cluster.list_object_holders(&replicated.0.handle().hash);
+        assert_eq!(holders.len(), 3, "index = {index}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn substitutes_drain_without_waiting_for_the_end_of_uploads() {
+    let cluster = start_limited_cluster(24, LINK_BYTES_PER_SECOND);
+    let (blobs, substitutes) = upload_to_substitutes(&cluster).await;
+    let started_at = Instant::now();
+    for node in &substitutes {
+        cluster.update_member(*node, |member| member.role = MemberRole::Draining);
+    }
+    join_all(substitutes.iter().map(|n| cluster.get_replication(*n).state.wait_until_drained()))
+        .await;
+    assert!(started_at.elapsed() < Duration::from_secs(120));
+    assert_eq!(cluster.list_shard_holders(&blobs[0].0).len(), 16);
+    assert!(cluster.is_replicated(&blobs[1]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn copies_on_substitutes_suffice_after_the_most_failures_of_other_holders() {
+    for (index, failure_count) in [(0, 4), (1, 2)] {
+        let cluster = start_limited_cluster(24, LINK_BYTES_PER_SECOND);
+        let (blobs, substitutes) = upload_to_substitutes(&cluster).await;
+        let mut holders = cluster.list_shard_holders(&blobs[index].0);
+        holders.extend(cluster.list_object_holders(&blobs[index].0.handle().hash));
+        holders.retain(|node| *node != substitutes[index]);
+        cluster.fail_nodes(&holders[..failure_count]);
+        cluster.assert_fetchable_without_caches(&blobs[index..=index]).await;
     }
 }
