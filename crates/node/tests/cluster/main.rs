@@ -60,5 +60,6 @@ mod unacknowledged_records;
 mod unproven_culprits;
 mod upgrade;
 mod upload_homes;
+mod upload_rerouting;
 mod verification;
 mod weights;
