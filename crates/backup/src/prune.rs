@@ -109,7 +109,8 @@ impl Drop for SlotGuard<'_> {
     }
 }
 
-pub async fn run_prunes(writer: &Arc<ManifestWriter>, catalog: &Catalog) -> Infallible {
+/// Fails if the session is fenced. The caller's next request then starts the prune in a new session.
+pub async fn run_prunes(writer: &Arc<ManifestWriter>, catalog: &Catalog) -> Result<Infallible> {
     let SlotGuard(slot) = &SlotGuard(&writer.backup.driver.prune_slot);
     slot.send_modify(|slot| slot.destination = Some(writer.destination.clone()));
     let mut changes = slot.subscribe();
@@ -122,7 +123,11 @@ pub async fn run_prunes(writer: &Arc<ManifestWriter>, catalog: &Catalog) -> Infa
         let result = run_prune(writer, catalog, &request).await;
         match &result {
             Ok(deleted_file_count) => tracing::info!(deleted_file_count, "the backup is pruned"),
-            Err(error) => tracing::warn!(%error, "cannot prune the backup"),
+            Err(error) => {
+                // A successor may have caused `error`, also by deleting the files that this prune reads.
+                writer.check_fence().await?;
+                tracing::warn!(%error, "cannot prune the backup");
+            }
         }
         slot.send_modify(|slot| {
             slot.running = None;

@@ -104,7 +104,7 @@ pub async fn run_session(
             catalog.add_page(writer.read_page(file).await?).await?;
         }
         catalog.has_all_digests.send_replace(true);
-        Ok(crate::prune::run_prunes(&writer, &catalog).await)
+        crate::prune::run_prunes(&writer, &catalog).await
     };
     tokio::select! {
         biased;

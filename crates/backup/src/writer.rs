@@ -80,9 +80,25 @@ impl ManifestWriter {
         Ok(head)
     }
 
-    /// Fails if the first or the last manifest is gone. The session may have appended the last one after
-    /// the bucket was emptied, and an expiry rule removes the first one before the others.
+    /// Fails if another writer's fence follows the head. A session without changes appends no manifest,
+    /// so it would not notice that otherwise.
+    pub async fn check_fence(&self) -> Result<()> {
+        let head = self.get_head();
+        let number = head.sequence_number + 1;
+        match self.backup.retry_read(|| self.repository.read_head(number)).await {
+            Ok(next) if next.manifest.writer_id != head.manifest.writer_id => {
+                Err(create_conflict_error(number))
+            }
+            // It is absent, or this session has appended it meanwhile.
+            _ => Ok(()),
+        }
+    }
+
+    /// Fails if the session is fenced, or if the first or the last manifest is gone. The session may have
+    /// appended the last one after the bucket was emptied, and an expiry rule removes the first one before
+    /// the others.
     pub async fn check_manifests(&self) -> Result<()> {
+        self.check_fence().await?;
         let read_head = |number| self.backup.retry_read(move || self.repository.read_head(number));
         read_head(1).await?;
         let head = self.get_head();

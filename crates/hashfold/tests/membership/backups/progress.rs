@@ -1,5 +1,6 @@
 //! What a backup costs and delays: after crashes, beside slow uploads, and with failing credentials.
 
+use super::write_echo_graph;
 use super::{Bucket, URL, check_object, find_driver, lookup_result, put_bytes, read_export_bytes};
 use super::{read_status, run_echo, run_failing_steps, send_operator_request, wait_until_current};
 use crate::common::graph::GraphText;
@@ -7,7 +8,7 @@ use crate::common::s3_server::{ACCESS_KEY_ID, Fault, SECRET_ACCESS_KEY};
 use crate::common::{Cluster, generate_bytes, get_count, get_text, run_command};
 use crate::common::{send_request, wait_until};
 use serde_json::json;
-use std::process::Stdio;
+use std::{process::Stdio, time::SystemTime};
 
 const SYNCHRONOUS_START: [&str; 4] = ["backup", "start", "--synchronous", URL];
 
@@ -101,6 +102,33 @@ fn an_upload_withholds_only_the_results_of_its_own_tenant() {
     }
     assert!(restored.workspace.read_file("copy/large") == generate_bytes(9 << 20, 0));
     wait_until_current(&restored);
+}
+
+#[test]
+fn a_restore_to_an_earlier_time_has_the_deleted_predecessor_of_a_lost_upload() {
+    let bucket = Bucket::start();
+    let source = bucket.start_cluster(1);
+    let token = source.create_token("other", "admin");
+    bucket.run_command(&source, &SYNCHRONOUS_START).expect_status(0);
+    let old_hash = put_bytes(&source, &generate_bytes(2 << 20, 0));
+    wait_until_current(&source);
+    let time = humantime::format_rfc3339_millis(SystemTime::now()).to_string();
+    let requests = bucket.suspend_requests(is_second_part);
+    let new_hash = put_bytes(&source, &generate_bytes(9 << 20, 1));
+    let _request = requests.wait_for_request();
+    source.expect_success(&["delete", &old_hash]);
+    // The other tenant's result saves the deletion without the upload.
+    write_echo_graph(&source, "other");
+    source.run_with_token(&token, &["run", "echo.jsonl"]).expect_status(0);
+    source.kill_all_nodes();
+
+    drop(requests);
+    let restored = bucket.restore_cluster(&source, 1, &[URL, "--take-over"]);
+    assert_eq!(read_status(&restored)["restore"]["lost_object_count"], 1);
+    restored.run_command(&["get", &old_hash]).expect_status(2);
+    restored.expect_success(&["delete", &new_hash]);
+    wait_until_current(&restored);
+    check_object(&bucket.restore_cluster(&source, 1, &[URL, "--restore-time", &time]), &old_hash);
 }
 
 #[test]

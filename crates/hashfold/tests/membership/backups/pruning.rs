@@ -208,6 +208,32 @@ fn a_pruned_backup_still_fences_the_cluster_that_it_was_taken_from() {
     assert_eq!(restore_whole_backup(&bucket, &source, &[]).get_result(&output), b"before");
 }
 
+/// The source has no change to save, so none of its rounds fails on the successor's fence.
+fn take_over_idle_cluster() -> (Bucket, Cluster) {
+    let (bucket, source) = start_backup(1, &[]);
+    wait_until_current(&source);
+    restore_whole_backup(&bucket, &source, &["--take-over"]);
+    (bucket, source)
+}
+
+#[test]
+fn the_status_of_an_idle_cluster_reports_a_take_over() {
+    let (_bucket, source) = take_over_idle_cluster();
+    let status = read_status(&source);
+    assert_eq!(status["is_current"], false, "{status}");
+    wait_until("the error", || read_status(&source)["error"].to_string().contains("taken it over"));
+}
+
+#[test]
+fn the_prune_of_an_idle_cluster_reports_a_take_over() {
+    let (_bucket, source) = take_over_idle_cluster();
+    let body = json!({"id": 1, "keep_ms": 0}).to_string();
+    let response = send_operator_request(&source, "POST /v1/backup/prune", body.as_bytes());
+    let response = response.parse_json().to_string();
+    assert!(!response.contains("another node has written"), "{response}");
+    source.run_command(&PRUNE_COMMAND).expect_invalid_input(&["taken it over"]);
+}
+
 #[test]
 fn a_restore_continues_after_a_prune_has_replaced_its_files() {
     let bucket = Bucket::start();
