@@ -143,7 +143,10 @@ impl Storage {
             return self.restore_job_objects(job, &hashes).await;
         };
         let listing = self.archive.list_lost_objects(&coverage, entry.spec.tenant, missing_hashes);
-        let lost_hashes = listing.await.unwrap_or_default();
+        let (mut lost_hashes, token) =
+            (listing.await.unwrap_or_default(), self.read_pack_token(&entry));
+        // No restoration returns a removed object, and a run gives one up only while none is running.
+        self.replication.omit_removed_objects(token, &mut lost_hashes).await;
         if lost_hashes.is_empty() {
             return !missing_hashes.is_empty();
         }
@@ -163,7 +166,7 @@ impl Storage {
         let cancellation = CancellationToken::new();
         let _cancellation = cancellation.clone().drop_guard();
         *restoration.task.lock() = Some(RestorationTask { state, _cancellation });
-        let (archive, token) = (self.archive.clone(), self.read_pack_token(&entry));
+        let archive = self.archive.clone();
         self.tasks.spawn(async move {
             let report_blobs = |hashes: Vec<Hash>| {
                 sender.send_modify(|state| {

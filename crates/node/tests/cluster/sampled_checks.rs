@@ -1,6 +1,6 @@
 //! A share of a job's executions is repeated after it has finished.
 
-use crate::deletion::delete_object;
+use crate::deletion::{create_directory, delete_object, put_objects};
 use crate::faulty_engine::{
     FaultyEngine, set_corruption, set_refusal, start_faulty_cluster, start_faulty_nodes,
 };
@@ -10,7 +10,7 @@ use crate::partitioned_jobs::partition_every_job;
 use crate::recording_engine::RecordingEngine;
 use crate::recursion::{create_fibonacci_step, upload_fibonacci};
 use hashfold_control::{Command, ReviewCommand};
-use hashfold_model::{CodeVariant, JobId, Kind};
+use hashfold_model::{CodeVariant, JobId, Kind, Object};
 use hashfold_node::{DeletionStatus, JobOptions, JobState};
 use hashfold_transport::simulated::Conditions;
 use serde_json::{Value, json};
@@ -45,19 +45,36 @@ async fn sample_is_repeated_on_another_node_and_partly_on_the_second_backend() {
 
 #[tokio::test(start_paused = true)]
 async fn resumed_sample_ends_although_the_input_of_a_failed_job_is_deleted() {
-    let (mut cluster, engines) = start_faulty_cluster(|options| options.check_rate = 1.0).await;
+    check_sample_with_deleted_input(5).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn resumed_sample_ends_although_a_pack_lists_its_deleted_input() {
+    check_sample_with_deleted_input(7).await;
+}
+
+async fn check_sample_with_deleted_input(node_count: u32) {
+    let (mut cluster, engines) =
+        start_faulty_nodes(node_count, |options| options.check_rate = 1.0).await;
     let mut limited = create_step("limited", "toolbox", "spin 3000000 sum", &["reader"]);
     limited["limits"] = json!({"fuel": 1000});
+    // A restoration reads the job's trees after its survey.
+    let directory = create_directory(&[Object::from_blob("entry")]);
+    let tree_hash = put_objects(cluster.get_gateway(), &directory).await;
     let lines = [
         cluster.upload_module("toolbox").await,
         cluster.upload_blob("input", b"41".to_vec(), 1).await,
         create_step("reader", "toolbox", "sum 1", &["input"]),
         limited,
+        json!({"name": "tree", "hash": tree_hash}),
+        create_step("other", "toolbox", "echo 1", &["tree"]),
     ];
     set_refusal(&engines, |request| request.application.args[0] == "spin");
-    let job = cluster.submit_graph(&parse_graph(&lines), Default::default()).await;
+    let options = JobOptions { requires_acceptance: true, ..JobOptions::default() };
+    let job = cluster.submit_graph(&parse_graph(&lines), options).await;
     let jobs = &cluster.get_gateway().jobs;
-    while jobs.get_job_status(TENANT, job).await.unwrap().finished_step_count == 0 {
+    jobs.wait_until_accepted(TENANT, job).await.unwrap();
+    while jobs.get_job_status(TENANT, job).await.unwrap().finished_step_count < 2 {
         tokio::time::sleep(Duration::from_millis(10)).await;
     }
     set_refusal(&engines, |request| request.code != CodeVariant::Shared);
