@@ -17,6 +17,7 @@ mod limits;
 mod memory;
 mod metrics;
 mod routes;
+mod stalled_body;
 mod storage_quota;
 
 pub use buckets::{BucketEndpoint, S3Provider};

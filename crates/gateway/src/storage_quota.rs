@@ -2,6 +2,7 @@
 
 use crate::GatewayState;
 use crate::error::{ApiError, Result};
+use crate::stalled_body::StallMonitor;
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use hashfold_model::{Handle, Object, Position, TenantId};
@@ -52,16 +53,19 @@ impl GatewayState {
         })?;
         let describe_blob = |hash| UploadContents::from_iter([(hash, size_bytes)]);
         let contents = hash.map_or(size_bytes.into(), describe_blob);
-        let upload = retention.upload_stream(uploader, position, expected, chunks.as_mut());
-        let replication = self.node.replication();
-        let refusal =
-            match replication.run_within_quota(tenant, limit_bytes, contents, upload).await {
-                Err(
-                    refusal @ (QuotaError::Exceeded { stored_bytes, .. }
-                    | QuotaError::Reserved { stored_bytes, .. }),
-                ) if hash.is_none() && size_bytes <= stored_bytes => convert_quota_error(refusal),
-                result => return Ok(result.map_err(convert_quota_error)??),
-            };
+        let (replication, monitor) = (self.node.replication(), StallMonitor::default());
+        let body = monitor.monitor_body(chunks.as_mut());
+        let upload = retention.upload_stream(uploader, position, expected, body);
+        let refusal = match monitor
+            .run_within_quota(replication, tenant, limit_bytes, contents, upload)
+            .await
+        {
+            Err(
+                refusal @ (QuotaError::Exceeded { stored_bytes, .. }
+                | QuotaError::Reserved { stored_bytes, .. }),
+            ) if hash.is_none() && size_bytes <= stored_bytes => convert_quota_error(refusal),
+            result => return Ok(result.map_err(convert_quota_error)??),
+        };
 
         // Only the hash of the unread body shows whether the tenant has the blob already.
         let mut hasher = blake3::Hasher::new();

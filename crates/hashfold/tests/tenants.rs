@@ -9,6 +9,8 @@ use common::{Cluster, generate_bytes, get_count, get_text, hash_blob, send_reque
 use hashfold_client::api::{UploadEntry, binary};
 use hashfold_model::{Handle, Hash, Kind, Object, Tree, TreeEntry};
 use serde_json::{Value, json};
+use std::io::{Read, Write};
+use std::net::TcpStream;
 
 /// Every route in the node's own description, such as `GET /v1/jobs/{job}`.
 fn list_routes(endpoint: &str) -> Vec<String> {
@@ -553,30 +555,67 @@ fn tenants_that_fill_the_job_table_block_no_other_and_the_operator_cancels_their
     assert_eq!(cluster.expect_success(&["usage", "--tenant", "third"]).parse_records().len(), 204);
 }
 
-#[test]
-fn retry_of_a_silent_upload_is_delayed_and_not_refused_for_its_first_attempt() {
-    use std::io::{Read, Write};
-    let cluster = Cluster::start(1);
-    let (token, endpoint) =
-        (cluster.create_token("alpha", "submitter"), cluster.get_node(0).endpoint);
+/// Sends the first 24,000 bytes of an upload of 32,000, under a storage quota of 48,000.
+fn start_silent_upload(cluster: &Cluster, token: &str) -> TcpStream {
     cluster.expect_success(&["tenant", "set-quotas", "alpha", "--storage-bytes", "48000"]);
-    let send_upload =
-        |body: &[u8]| common::send_request(&endpoint, Some(&token), "PUT /v1/objects", body);
-    let mut connection =
-        std::net::TcpStream::connect(endpoint.trim_start_matches("http://")).unwrap();
+    let endpoint = cluster.get_node(0).endpoint;
+    let mut connection = TcpStream::connect(endpoint.trim_start_matches("http://")).unwrap();
     let headers =
         format!("Authorization: Bearer {token}\r\nContent-Length: 32000\r\nExpect: 100-continue");
     write!(connection, "PUT /v1/objects HTTP/1.1\r\nHost: node\r\n{headers}\r\n\r\n").unwrap();
     // The node asks for the body once it has the reservation.
+    let mut response = [0; 25];
+    connection.read_exact(&mut response).unwrap();
+    assert_eq!(&response, b"HTTP/1.1 100 Continue\r\n\r\n");
+    connection.write_all(&[b'a'; 24_000]).unwrap();
+    connection
+}
+
+/// Returns the status of the response.
+fn finish_silent_upload(mut connection: TcpStream) -> u16 {
+    connection.write_all(&[b'a'; 8_000]).unwrap();
     let mut status_line = [0; 12];
     connection.read_exact(&mut status_line).unwrap();
-    assert_eq!(&status_line, b"HTTP/1.1 100");
-    connection.write_all(&[b'a'; 24_000]).unwrap();
+    str::from_utf8(&status_line[9..]).unwrap().parse().unwrap()
+}
+
+#[test]
+fn retry_of_a_silent_upload_is_delayed_and_not_refused_for_its_first_attempt() {
+    let cluster = Cluster::start(1);
+    let (token, endpoint) =
+        (cluster.create_token("alpha", "submitter"), cluster.get_node(0).endpoint);
+    let send_upload =
+        |body: &[u8]| common::send_request(&endpoint, Some(&token), "PUT /v1/objects", body);
+    let connection = start_silent_upload(&cluster, &token);
     send_upload(&[b'a'; 32_000]).expect_status(429);
     send_upload(&[b'a'; 48_001]).expect_status(403);
     drop(connection);
     common::wait_until("the end of the reservation", || send_upload(&[b'a'; 32_000]).status == 200);
     send_upload(&[b'b'; 32_000]).expect_status(403);
+}
+
+#[test]
+fn a_silent_upload_gives_up_its_reservation_and_continues_only_if_it_still_fits() {
+    let cluster = Cluster::start(1);
+    let token = cluster.create_token("alpha", "submitter");
+    cluster.workspace.write_file("file", [b'b'; 32_000]);
+    let put_file = || {
+        let arguments = ["put", "file", "--retry-timeout", "30"];
+        cluster.run_with_token(&token, &arguments).expect_status(0);
+    };
+    let delete_file = || {
+        let hash = common::hash_blob([b'b'; 32_000]);
+        cluster.run_with_token(&token, &["delete", &hash]).expect_status(0);
+    };
+    let connection = start_silent_upload(&cluster, &token);
+    put_file();
+    assert_eq!(finish_silent_upload(connection), 503);
+    delete_file();
+
+    let connection = start_silent_upload(&cluster, &token);
+    put_file();
+    delete_file();
+    assert_eq!(finish_silent_upload(connection), 200);
 }
 
 #[test]
