@@ -6,4 +6,4 @@
 
 **Fix.** Nothing is collected after a divergence, and such uploads are reported as `lost`, [until a tenant or the operator decides](../diverged-logs.md).
 
-**Test.** The last three tests of `crates/node/tests/cluster/rollbacks.rs`, and `operator_restores_the_uploads_that_a_returning_node_has_revoked`.
+**Test.** The tests with a `DisputeCase` in `crates/node/tests/cluster/rollbacks.rs`, and `operator_restores_the_uploads_that_a_returning_node_has_revoked`.

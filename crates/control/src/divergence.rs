@@ -104,6 +104,17 @@ impl Control {
         Ok(index.is_some_and(|index| entries.contains(&index)))
     }
 
+    /// Whether the entries of an open divergence wrote the object's last tombstone. The lost entries may
+    /// have uploaded it, or a tree that reaches it.
+    pub fn is_removed_in_open_divergence(
+        &self,
+        tenant: TenantId,
+        hash: Hash,
+    ) -> Result<bool, ControlError> {
+        let entries = self.shared.state.borrow().divergence.open_entries.clone();
+        entries.map_or(Ok(false), |entries| self.is_removed_in(&entries, tenant, hash))
+    }
+
     /// Whether a log that shares only the entries before `first_index` can have granted an upload in
     /// `epoch` afterwards. That epoch stays the closed one until the next removal ends, which is before
     /// the second next one begins.

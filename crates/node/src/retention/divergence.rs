@@ -1,11 +1,12 @@
 //! Lists the disputed uploads of an open divergence, and ends it as the operator decides.
 
+use super::uploads::is_tree;
 use super::{Retention, Uploader, create_unavailable_error};
 use crate::types::JobError;
 use futures::{StreamExt, stream};
 use hashfold_control::{Command, ControlError, Rejection};
-use hashfold_model::{Handle, Hash, Kind, Location, Object, TenantId};
-use hashfold_replication::StoreError;
+use hashfold_model::{Handle, Hash, Kind, Location, Object, TenantId, TreeEntry};
+use hashfold_replication::{GrantState, GrantedObject, StoreError};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
@@ -35,7 +36,7 @@ impl Retention {
     }
 
     /// Lets the nodes collect copies again. With `keeps_uploads`, it first makes the disputed uploads
-    /// readable. Fails unless the log has `report_count` reports. Repeating the call is safe.
+    /// readable, and otherwise deletes those that still are. Fails unless the log has `report_count` reports. Repeating the call is safe.
     pub async fn acknowledge_divergence(
         &self,
         report_count: u64,
@@ -49,9 +50,12 @@ impl Retention {
             if divergence.count_reports() != report_count {
                 return Err(ControlError::from(Rejection::StaleDivergence).into());
             }
-            if let Some(entries) = divergence.open_entries.as_ref().filter(|_| keeps_uploads) {
+            if let Some(entries) = &divergence.open_entries {
                 for status in control.list_retention_statuses() {
-                    retention.restore_disputed_uploads(entries, status.tenant).await?;
+                    match keeps_uploads {
+                        true => retention.restore_disputed_uploads(entries, status.tenant).await?,
+                        false => retention.delete_disputed_trees(entries, status.tenant).await?,
+                    }
                 }
             }
             control.propose(Command::AcknowledgeDivergence { report_count }).await?;
@@ -72,7 +76,7 @@ impl Retention {
             }
             tokio::task::yield_now().await;
         }
-        let mut removed = RemovedObjects::default();
+        let (mut removed, mut uploaded_trees) = (RemovedObjects::default(), Vec::new());
         for hashes in Vec::from_iter(hashes).chunks(PAGE_HASH_COUNT) {
             let objects = self.storage.find_removed_objects(entries, tenant, hashes).await?;
             for (upload, is_disputed) in objects {
@@ -80,8 +84,51 @@ impl Retention {
                 removed.disputed_hashes.extend(is_disputed.then_some(hash));
                 removed.locations.insert(hash, upload.location);
             }
+            let mut other_hashes = Vec::new();
+            for hash in hashes.iter().filter(|hash| !removed.locations.contains_key(hash)) {
+                let is_removed = self.control.is_removed_in(entries, tenant, *hash)?;
+                other_hashes.extend(is_removed.then_some(*hash));
+            }
+            let mut objects = self.read_granted_objects(tenant, &other_hashes).await?;
+            objects.retain(|object| is_tree(object) && object.state == GrantState::Uploaded);
+            uploaded_trees.extend(objects.iter().map(GrantedObject::get_location));
+        }
+        // A lost upload of a later epoch outlasts the tree's tombstone, but does not renew its entries.
+        let trees = self.replication.fetch_trees(&uploaded_trees).await;
+        for (location, tree) in uploaded_trees.into_iter().zip(trees) {
+            let (hash, locations) = (location.handle.hash, &removed.locations);
+            let is_removed = |entry: &TreeEntry| locations.contains_key(&entry.handle.hash);
+            if self.is_granted_by_lost_entries(tenant, hash)
+                || tree.is_none_or(|tree| tree.entries().iter().any(is_removed))
+            {
+                removed.disputed_hashes.push(hash);
+                removed.locations.insert(hash, location);
+            }
         }
         Ok(removed)
+    }
+
+    /// For an object with a valid grant: whether an open divergence has removed it, and this log has not
+    /// stored it again.
+    pub(super) fn is_granted_by_lost_entries(&self, tenant: TenantId, hash: Hash) -> bool {
+        self.control.is_removed_in_open_divergence(tenant, hash) == Ok(true)
+            && self.control.has_final_tombstone(tenant, hash)
+    }
+
+    /// Deletes the disputed trees that are readable, since clients would never send their entries again.
+    async fn delete_disputed_trees(
+        &self,
+        entries: &Range<u64>,
+        tenant: TenantId,
+    ) -> Result<(), JobError> {
+        let mut hashes = self.list_removed_objects(entries, tenant).await?.disputed_hashes;
+        hashes.retain(|hash| self.is_granted_by_lost_entries(tenant, *hash));
+        let trees = self.read_granted_objects(tenant, &hashes).await?.into_iter().filter(is_tree);
+        let hashes = Vec::from_iter(trees.map(|tree| tree.hash));
+        if !hashes.is_empty() {
+            self.delete_uploads(tenant, hashes, false, None).await?;
+        }
+        Ok(())
     }
 
     async fn restore_disputed_uploads(

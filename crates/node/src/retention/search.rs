@@ -91,12 +91,14 @@ impl<'a> RootSearch<'a> {
         let mut pinned_hashes = BTreeMap::<u64, Vec<Hash>>::new();
         for (hash, object_status) in candidates.iter().copied().zip(&statuses) {
             let logged_upload = retention.control.read_logged_upload(tenant, hash)?;
+            // A further tombstone would end a dispute, which only a deletion may do.
+            let may_be_disputed = retention.control.is_removed_in_open_divergence(tenant, hash)?;
             let candidate = Candidate {
                 hash,
                 status: object_status.map(|object| self.summarize_grant(object)),
                 tombstone: retention.control.read_tombstone(tenant, hash)?,
-                is_listed_as_upload: logged_upload
-                    .map(|_| true)
+                is_listed_as_upload: (logged_upload.is_some() || may_be_disputed)
+                    .then_some(true)
                     .or(packed_objects.get(&hash).copied())
                     .or(self.classified_hashes.contains(&hash).then_some(false)),
             };

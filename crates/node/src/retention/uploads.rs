@@ -420,6 +420,8 @@ impl Retention {
         let (mut uploaded_hashes, epoch) =
             tokio::join!(biased; finding, self.read_upload_epoch(tenant));
         let epoch = epoch?;
+        // The removal of a tree may have revoked its entries, which the caller would skip too.
+        uploaded_hashes.retain(|hash| !self.is_granted_by_lost_entries(tenant, *hash));
         if !uploader.is_input && !uploaded_hashes.is_empty() {
             self.renew_uploads(RemovalGuard { tenant, epoch }, &mut uploaded_hashes).await?;
         }

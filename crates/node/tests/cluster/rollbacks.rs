@@ -7,6 +7,7 @@ use hashfold_model::{Hash, Object};
 use hashfold_node::{DeletionStatus, JobError, Node, ObjectStatus, Uploader};
 use hashfold_replication::StoreError;
 use hashfold_transport::Tasks;
+use serde_json::json;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -314,12 +315,22 @@ async fn a_delayed_deletion_spares_a_later_upload_if_a_paused_leader_resumes_bes
     assert_eq!(delete_with_token(node, hash, token).await.unwrap(), DeletionStatus::UploadedLater);
 }
 
+/// What the nodes with the lost log do besides their upload.
+#[derive(Default)]
+struct LostLogOptions {
+    /// The number of removals before the upload.
+    removal_count: usize,
+    /// They upload as soon as they serve, and crash as soon as that is confirmed.
+    is_brief: bool,
+}
+
 /// Nodes 2 to 4 delete `deleted`. Nodes 0 to 2 then upload `uploaded`, with an earlier copy of disk 2.
 /// Nodes 3 and 4 are left running, with the log that prevails.
 async fn upload_after_hidden_deletion(
     cluster: &mut Cluster,
     deleted: &[Hash],
     uploaded: &[Vec<Object>],
+    options: LostLogOptions,
 ) {
     sleep(Duration::from_secs(10)).await;
     restart_nodes(cluster, 0..0).await;
@@ -337,11 +348,19 @@ async fn upload_after_hidden_deletion(
     restart_nodes(cluster, 0..0).await;
     cluster.get_disk(2).roll_back(&snapshot);
     restart_nodes(cluster, 0..3).await;
-    sleep(Duration::from_secs(100)).await;
+    match options.is_brief {
+        true => cluster.wait_until_ready().await,
+        false => sleep(Duration::from_secs(100)).await,
+    }
+    for _ in 0..options.removal_count {
+        delete_object(cluster.get_gateway(), Hash::default()).await;
+    }
     for objects in uploaded {
         put_objects(cluster.get_gateway(), objects).await;
     }
-    sleep(Duration::from_secs(10)).await;
+    if !options.is_brief {
+        sleep(Duration::from_secs(10)).await;
+    }
     restart_nodes(cluster, 3..5).await;
 }
 
@@ -354,6 +373,10 @@ struct DisputeCase {
 
 impl DisputeCase {
     async fn create() -> Self {
+        Self::create_with_options(LostLogOptions::default()).await
+    }
+
+    async fn create_with_options(options: LostLogOptions) -> Self {
         let create_blob = |index: usize| Object::from_blob(vec![index as u8; 10_000]);
         let inner = create_directory(&[create_blob(100), create_blob(101)]);
         let outer = create_directory(&[inner[2].clone(), create_blob(102)]);
@@ -372,7 +395,7 @@ impl DisputeCase {
         // A client that finds the outer tree stored sends nothing else.
         let repeated =
             Vec::from_iter(uploads.iter().map(|objects| objects[objects.len() - 1..].to_vec()));
-        upload_after_hidden_deletion(&mut cluster, &hashes, &repeated).await;
+        upload_after_hidden_deletion(&mut cluster, &hashes, &repeated, options).await;
         Self { cluster, uploads, deleted_hash }
     }
 
@@ -491,4 +514,62 @@ async fn a_divergence_is_reported_although_its_nodes_crash_after_replacing_their
     // The log must mark the nodes up again before a record is provably absent.
     sleep(Duration::from_secs(30)).await;
     case.assert_disputed().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_release_during_a_divergence_keeps_the_disputed_uploads_that_were_its_inputs() {
+    let mut case = DisputeCase::create().await;
+    case.start_nodes(&[0, 1, 2]).await;
+    let mut lines = vec![case.cluster.upload_module("toolbox").await];
+    let node = case.cluster.get_gateway().clone();
+    // A disputed blob, and an entry of a disputed tree.
+    for (name, blob) in [("blob", &case.uploads[0][0]), ("entry", &case.uploads[10][0])] {
+        let uploader = Uploader { is_input: true, ..TENANT.into() };
+        node.retention.upload_objects(uploader, vec![(blob.clone(), 0)]).await.unwrap();
+        lines.push(json!({"name": name, "hash": blob.handle().hash}));
+    }
+    lines.push(create_step("step", "toolbox", "concatenate", &["blob", "entry"]));
+    let job = case.cluster.run_lines(&lines).await.status.job;
+    sleep(Duration::from_secs(60)).await;
+    node.retention.release_job(TENANT, job).await.unwrap();
+    case.acknowledge_divergence(true).await;
+    case.assert_restored(&case.uploads).await;
+}
+
+/// The lost upload of the tree has a later epoch than the deletion, which thus revokes only its entries.
+#[tokio::test(start_paused = true)]
+async fn a_tree_that_outlasts_its_deletion_is_restored_or_removed_together_with_its_entries() {
+    for (is_repeated, keeps_uploads) in [(false, true), (true, false), (false, false)] {
+        let options = LostLogOptions { removal_count: 20, is_brief: false };
+        let mut case = DisputeCase::create_with_options(options).await;
+        case.start_nodes(&[0, 1, 2]).await;
+        sleep(Duration::from_secs(60)).await;
+        let (node, hash) = (case.cluster.get_gateway(), case.list_root_hashes()[10]);
+        let (_, disputed) = node.retention.list_disputed_uploads().await.unwrap();
+        assert_eq!(Vec::from_iter(disputed.iter().map(|(_, handle)| handle.hash)), [hash]);
+        if is_repeated {
+            // A client would otherwise skip the entries.
+            let uploaded = node.retention.find_uploaded_objects(TENANT, &[hash], false).await;
+            assert!(uploaded.unwrap().is_empty());
+            put_objects(node, &case.uploads[10]).await;
+        }
+        case.acknowledge_divergence(keeps_uploads).await;
+        if is_repeated || keeps_uploads {
+            case.assert_restored(&case.uploads).await;
+            let status = delete_object(node, case.uploads[10][0].handle().hash).await;
+            assert!(matches!(status, DeletionStatus::EntryOf(_)), "{status:?}");
+        } else {
+            assert!(!is_readable(node, hash).await);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_divergence_is_reported_although_the_lost_log_ends_right_after_its_election() {
+    let options = LostLogOptions { removal_count: 0, is_brief: true };
+    let mut case = DisputeCase::create_with_options(options).await;
+    case.start_nodes(&[0, 1, 2]).await;
+    sleep(Duration::from_secs(3 * 3600)).await;
+    case.acknowledge_divergence(true).await;
+    case.assert_restored(&case.uploads).await;
 }
