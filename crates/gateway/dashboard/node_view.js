@@ -16,6 +16,9 @@ const [MIN_ROW_COUNT, MAX_ROW_COUNT] = [20, 200];
 const SEVERITIES = ["bad", "warning", "good"];
 /** Each holder of an object's record counts it as missing. A striped blob's record has the most. */
 const RECORD_COPY_COUNT = 5;
+const DIVERGENCE_ALERT =
+  "The control log has lost entries. Uploads may be unreadable, and no space is freed, until the operator " +
+  "runs hashfold cluster acknowledge-divergence.";
 
 /** Returns the node's state and its severity. */
 function classifyNode(member, health, hasReports, slowResources) {
@@ -111,9 +114,12 @@ export function renderNodes(cluster, health, isStale = false) {
   nodes.sort((first, second) => getRank(first) - getRank(second));
   const downNodes = nodes.filter((node) => node.state === "down");
   const alerts = health && !isStale ? listUnavailableData(health) : [];
+  const warnings = cluster.health?.open_divergence_count && !isStale ? [DIVERGENCE_ALERT] : [];
   const rowCount = Math.min(MAX_ROW_COUNT, MIN_ROW_COUNT + downNodes.length);
   return [
-    ...alerts.map((text) => createElement("p", { class: "alert", role: "alert", "data-key": "alert" }, text)),
+    ...[...alerts, ...warnings].map((text) =>
+      createElement("p", { class: "alert", role: "alert", "data-key": "alert" }, text),
+    ),
     isStale
       ? createElement("p", {}, `The state of the ${formatCount(nodes.length)} nodes is unknown.`)
       : createElement("p", {}, summary, " ", reports ? describeReplication(reports, alerts.length > 0) : ""),

@@ -545,14 +545,20 @@ fn every_down_node_comes_first_with_its_rack() {
         const reports = members.slice(0, 70).map(({index}) =>
             ({node: index, is_ready: true, missing_object_count: 1, shard_count: 1}));
         const availability = {unavailable_replica_share: 0, lost_replica_share: 0, unavailable_stripe_share: 0.25};
-        document.body.replaceChildren(...renderNodes({members, leader: 0}, {reports, availability}));
+        const cluster = {members, leader: 0, health: {open_divergence_count: 1}};
+        document.body.replaceChildren(...renderNodes(cluster, {reports, availability}));
         const rows = [...document.querySelectorAll("tbody tr")].map(row => row.textContent);
         return {rows: rows.slice(0, 30), text: document.body.textContent};
         "#,
     );
     let expected_rows = (70..100).map(|index| format!("{index}downrack-{}", index % 4));
     assert_eq!(result["rows"], json!(Vec::from_iter(expected_rows)));
-    for text in ["94, 98 in rack-2; 71, ", "25% of the striped blobs", "at least 14 objects"] {
+    for text in [
+        "94, 98 in rack-2; 71, ",
+        "25% of the striped blobs",
+        "at least 14 objects",
+        "acknowledge-divergence",
+    ] {
         assert!(get_text(&result, "text").contains(text), "{result}");
     }
 }
