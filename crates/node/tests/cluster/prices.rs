@@ -1,12 +1,14 @@
 //! A succeeded job's price depends on its graph alone, and a budget withholds what it does not pay for.
 
+use crate::deletion::is_readable;
 use crate::harness::{Cluster, TENANT, create_step, parse_graph};
 use hashfold_control::Command;
 use hashfold_model::Kind;
 use hashfold_node::{JobOptions, JobState};
 use hashfold_replication::LocateError;
 use serde_json::{Value, json};
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, ops::Range, time::Duration};
+use tokio::time::sleep;
 
 /// The output awaits a thunk with the inputs `failing` and `sibling`, and handles its failure. Each
 /// is the last step of a chain of the given length, so the shorter chain ends first.
@@ -174,6 +176,45 @@ async fn outputs_that_a_crashed_coordinator_granted_are_readable_only_if_the_job
             removed_count += check_unpaid_outputs(has_inputs, is_cancelled, granted_count).await;
         }
         assert!(removed_count > 0, "no case has an unpaid output: {has_inputs}, {is_cancelled}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn removal_of_unpaid_outputs_spares_uploads_and_the_results_of_other_jobs() {
+    for delay_ms in [0, 2, 5, 10, 20, 50] {
+        let mut cluster = Cluster::start(5).await;
+        let toolbox = cluster.upload_module("toolbox").await;
+        let get_name = |index: usize| format!("output-{index}");
+        let create_lines = |indexes: Range<usize>, spin_count: u32| {
+            let steps = indexes.map(get_name).map(|name| {
+                create_step(&name, "toolbox", &format!("spin {spin_count} echo {name}"), &[])
+            });
+            Vec::from_iter([toolbox.clone()].into_iter().chain(steps))
+        };
+        for name in (0..10).map(get_name) {
+            cluster.upload_scattered_blob(&name, name.clone().into()).await;
+        }
+        cluster.run_lines(&create_lines(10..20, 1)).await;
+        let lines = create_lines(0..40, 300_000);
+        let budget = Some(cluster.compute_price(&lines) / 8);
+        let options = JobOptions { budget, ..<_>::default() };
+        let job = cluster.submit_graph(&parse_graph(&lines), options).await;
+        let entry = cluster.get_gateway().control().find_unfinished_job(job).unwrap();
+        cluster.crash_node(entry.coordinator);
+        // The concurrent job starts around the removal.
+        while cluster.get_gateway().control().subscribe_view().borrow().is_up(entry.coordinator) {
+            sleep(Duration::from_millis(1)).await;
+        }
+        sleep(Duration::from_millis(delay_ms)).await;
+        cluster.run_lines(&create_lines(20..30, 2)).await;
+        let report = cluster.wait_for_report(job).await;
+        let node = cluster.get_gateway();
+        assert!(node.control().get_retention_status(TENANT).has_removals, "delay_ms = {delay_ms}");
+        let results = report.outputs.iter().filter_map(|answer| Some(answer.get_result()?.hash));
+        let hashes = (0..30).map(|index| Kind::Blob.hash_bytes(get_name(index).as_bytes()));
+        for hash in hashes.chain(results) {
+            assert!(is_readable(node, hash).await, "delay_ms = {delay_ms}");
+        }
     }
 }
 
