@@ -3,6 +3,7 @@
 The tests of Python functions install the runtime in `XDG_DATA_HOME` if it is absent.
 """
 
+import array
 import dataclasses
 import enum
 import functools
@@ -13,6 +14,7 @@ import os
 import pickle
 import platform
 import ssl
+import struct
 import subprocess
 import sys
 import traceback
@@ -24,6 +26,7 @@ import dask.array
 import hashfold
 import numba
 import numpy as np
+import pandas as pd
 import pytest
 import scipy.ndimage
 import scipy.signal
@@ -34,7 +37,7 @@ import xarray as xr
 from hashfold.arrays.array import LazyArray
 from hashfold.arrays.expressions import rechunking
 from hashfold.functions import optional_imports, packages, runtime
-from numeric_cases import COUNT, FAILING_FUNCTIONS, FUNCTIONS
+from numeric_cases import COUNT, FAILING_FUNCTIONS, FUNCTIONS, apply_to_held_indexes, scale_maximum
 from scipy.stats import linregress
 from sklearn.cluster import DBSCAN, AgglomerativeClustering, KMeans
 from support import REPOSITORY, count_executions, create_dataset, write_and_open
@@ -1485,3 +1488,85 @@ def test_caught_import_error_needs_the_acceptance_of_its_module(
         apply_to_series(probe, series)
     hashfold.accept_missing_modules(module_name)
     assert apply_to_series(probe, series) == 0
+
+
+def list_open_bug_cases(control: Any, *triggers: Any, reason: str) -> list[Any]:
+    """The parameter `control` must pass, and each of `triggers` must fail an assertion."""
+    mark = pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+    return [control, *(pytest.param(trigger, marks=mark) for trigger in triggers)]
+
+
+@needs_runtime
+@pytest.mark.parametrize(
+    "default", list_open_bug_cases(0, 0.5, reason="the interpreter does not unify to float64")
+)
+def test_numba_variable_has_the_unified_type_of_its_assignments(
+    series: xr.DataArray, default: float
+) -> None:
+    @numba.njit
+    def compute_remainder(values: Any) -> Any:
+        number = 2**53 + 1 if values.size else default
+        return number % 2
+
+    assert apply_to_series(compute_remainder, series) == compute_remainder(series.to_numpy())
+
+
+MEMBER_PROBES = {
+    "present member": GUARDED_STATEMENT.format("from os import getcwd"),
+    "guarded import": GUARDED_STATEMENT.format("from os import fork"),
+    "hasattr": "import os\ndef probe(_): return hasattr(os, 'fork')",
+}
+
+
+@needs_runtime
+@pytest.mark.usefixtures("isolate_packages")
+@pytest.mark.parametrize(
+    "name", list_open_bug_cases(*MEMBER_PROBES, reason="only whole modules are checked")
+)
+def test_probe_of_a_standard_library_member_has_the_result_of_the_client(
+    series: xr.DataArray, tmp_path: Path, name: str
+) -> None:
+    probe = import_source(tmp_path, "optionlib", MEMBER_PROBES[name]).probe
+    assert apply_to_series(probe, series) == probe(None)
+
+
+@needs_runtime
+@pytest.mark.parametrize("code", list_open_bug_cases("q", *"lLnP", reason="the runtime is 32-bit"))
+def test_native_struct_format_has_the_size_of_the_client(series: xr.DataArray, code: str) -> None:
+    assert apply_to_series(lambda _: struct.calcsize(code), series) == struct.calcsize(code)
+
+
+@needs_runtime
+@pytest.mark.parametrize("code", list_open_bug_cases("q", *"lL", reason="the runtime is 32-bit"))
+def test_array_type_code_has_the_size_of_the_client(series: xr.DataArray, code: str) -> None:
+    expected = array.array(code).itemsize
+    assert apply_to_series(lambda _: array.array(code).itemsize, series) == expected
+
+
+@needs_runtime
+@pytest.mark.parametrize(
+    "needs_cast", list_open_bug_cases(True, False, reason="int32_results.py lacks this result")
+)
+def test_unlisted_int32_result_wraps_as_on_the_client(
+    series: xr.DataArray, needs_cast: bool
+) -> None:
+    def scale_indexes(values: Any) -> Any:
+        indexes = pd.arrays.SparseArray(values).sp_index.indices
+        return scale_maximum(indexes.astype(np.int32) if needs_cast else indexes)
+
+    assert apply_to_series(scale_indexes, series) == scale_indexes(series.to_numpy())
+
+
+@needs_runtime
+@pytest.mark.parametrize(
+    "uses_alias", list_open_bug_cases(False, True, reason="calls are matched by name")
+)
+def test_alias_of_an_accumulating_function_widens_held_indexes(
+    series: xr.DataArray, uses_alias: bool
+) -> None:
+    def sum_squares(indexes: Any) -> Any:
+        alias = np.inner
+        return alias(indexes, indexes) if uses_alias else np.inner(indexes, indexes)
+
+    function = functools.partial(apply_to_held_indexes, function=sum_squares)
+    assert apply_to_series(function, series) == function(series.to_numpy())
