@@ -139,6 +139,27 @@ async fn a_dropped_reader_stops_its_download_but_not_another_reader() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_sequential_reader_uses_all_chunks_that_were_prefetched_for_it() {
+    const CHUNK_COUNT: u64 = 100;
+    for prefetched_counts in [&[CHUNK_COUNT][..], &[2, CHUNK_COUNT], &[80]] {
+        let cluster = start_without_disk_caches(3);
+        let blob = create_blob(0, (CHUNK_COUNT * CHUNK_BYTES) as usize);
+        let _pin = cluster.get_node(0).store.insert_pinned(blob.clone());
+        let (location, meter) = (create_location(&blob, &[0]), TransferMeter::default());
+        let predictor = ReadPredictor::new(blob.handle().size, prefetched_counts[0] * CHUNK_BYTES);
+        let mut reader =
+            cluster.get_replication(1).open_blob(&location, Caching::Never, predictor, &meter);
+        for chunk_count in prefetched_counts {
+            reader.prefetch_start(chunk_count * CHUNK_BYTES);
+            sleep(Duration::from_secs(5)).await;
+        }
+        assert_eq!(Some(&cluster.count_received_chunks(1)), prefetched_counts.last());
+        assert_chunks(&mut reader, &blob, 0..CHUNK_COUNT).await;
+        assert_eq!(cluster.count_received_chunks(1), CHUNK_COUNT, "{prefetched_counts:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_partial_copy_supplies_another_node() {
     let (cluster, blob) = start_with_blob(6, 20);
     for node in [1, 2] {

@@ -149,7 +149,8 @@ async fn a_broadcast_resumes_after_a_forwarder_dies() {
         cluster.assert_fetchable(index, &blob).await;
     }
     // A chunk of which the crashed node was the first reader is sent to its two children too.
-    assert!(list_sent_copy_counts(&cluster, &blob)[0] <= 3);
+    let sent_bytes = cluster.get_replication(0).get_health().sent_bytes;
+    assert!(sent_bytes <= blob.handle().size * 5 / 2, "sent_bytes = {sent_bytes}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -373,7 +374,28 @@ async fn only_the_child_of_a_slow_forwarder_bypasses_it_for_a_short_object() {
         let copy_counts = list_sent_copy_counts(&cluster, &blob);
         // A large blob has no fixed tree.
         assert!(size_bytes > 1 << 20 || copy_counts[3..] == [1, 1, 0], "{copy_counts:?}");
-        assert!(copy_counts[0] <= 2, "{copy_counts:?}");
+        assert!(copy_counts.iter().all(|count| *count <= 2), "{copy_counts:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_the_children_of_a_slow_first_reader_bypass_it_for_a_large_blob() {
+    const SLOW: NodeIndex = 1;
+    let (cluster, blob) = (TestCluster::start(10), create_blob(0, 2 << 20));
+    cluster.get_node(0).store.insert_cached(blob.clone());
+    // One copy takes 10 s.
+    cluster.network.limit_link(SLOW, (2 << 20) / 10);
+    let fetch_in_order = async |node: NodeIndex| {
+        sleep(Duration::from_millis(20) * node).await;
+        measure_fetch(&cluster, &blob, node, 0).await
+    };
+    let durations = join_all((1..10).map(fetch_in_order)).await;
+    assert!(durations[1..].iter().all(|time| time.as_secs() < 2), "{durations:?}");
+    // The holder supplies the slow node and its two children, and those supply the other six.
+    let copy_counts = list_sent_copy_counts(&cluster, &blob);
+    assert_eq!(copy_counts[..2], [3, 0], "{copy_counts:?}");
+    for node in 2..10 {
+        assert!(cluster.get_replication(node).get_health().received_bytes <= blob.handle().size);
     }
 }
 

@@ -55,6 +55,17 @@ impl ReadPredictor {
         Self { is_speculative: false, ..Self::new(size_bytes, 0) }
     }
 
+    /// Before the first read, raises the expected length of the first run to `run_bytes`.
+    pub fn expect_first_run(&mut self, run_bytes: u64) {
+        if self.read.is_empty() {
+            self.expected_run_bytes = self.expected_run_bytes.max(run_bytes);
+        }
+    }
+
+    pub fn is_reading_from_start(&self) -> bool {
+        self.run_start < CHUNK_BYTES
+    }
+
     pub fn get_longest_run_bytes(&self) -> u64 {
         self.longest_run_bytes
     }
@@ -62,7 +73,7 @@ impl ReadPredictor {
     /// Whether the current run began in the first chunk, and will probably end in the last.
     pub fn is_reading_whole_blob(&self) -> bool {
         let is_expected = self.expected_run_bytes >= self.size_bytes;
-        self.run_start < CHUNK_BYTES && (is_expected || self.read.end > self.size_bytes / 2)
+        self.is_reading_from_start() && (is_expected || self.read.end > self.size_bytes / 2)
     }
 
     /// Returns whether the read is in another chunk than the previous one.

@@ -128,6 +128,7 @@ impl BlobReader {
 
     /// Requests the start of the blob, after all chunks that readers need sooner.
     pub fn prefetch_start(&mut self, size_bytes: u64) {
+        self.predictor.expect_first_run(size_bytes);
         let chunk_count = size_bytes.div_ceil(CHUNK_BYTES).min(self.blob.count_chunks());
         self.declare_chunks(&Vec::from_iter(0..chunk_count), Urgency::LaterInput);
     }
@@ -146,7 +147,7 @@ impl BlobReader {
             let mut indexes = self.predictor.list_chunks();
             let later_chunks = self.declared_chunks.range(offset / CHUNK_BYTES..);
             // What was prefetched for a sequential reader stays until it has passed.
-            if self.predictor.is_reading_whole_blob() {
+            if self.predictor.is_reading_from_start() {
                 indexes.extend(later_chunks.map(|(index, _)| *index));
             }
             self.declare_chunks(&indexes, Urgency::ReadAhead);
