@@ -38,6 +38,7 @@ use tokio::sync::Semaphore;
 /// These bound a node's memory for cells, at 1 MiB a cell and 16 MiB a row.
 const MAX_SENT_CELL_COUNT: usize = 128;
 const MAX_READ_ROW_COUNT: usize = 6;
+pub(crate) const MAX_CACHED_ROW_COUNT: usize = 16;
 
 /// A stripe, and the node that probably has each shard.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -60,6 +61,7 @@ pub struct StripeState {
     pub scanned_view_version: AtomicU64,
     sending_permits: Arc<Semaphore>,
     reading_permits: Semaphore,
+    cached_row_permits: Arc<Semaphore>,
 }
 
 impl Default for StripeState {
@@ -72,6 +74,7 @@ impl Default for StripeState {
             scanned_view_version: AtomicU64::new(0),
             sending_permits: Arc::new(Semaphore::new(MAX_SENT_CELL_COUNT)),
             reading_permits: Semaphore::new(MAX_READ_ROW_COUNT),
+            cached_row_permits: Arc::new(Semaphore::new(MAX_CACHED_ROW_COUNT)),
         }
     }
 }

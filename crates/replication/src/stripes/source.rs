@@ -1,7 +1,7 @@
 //! A stripe as the source of a download, which reads it chunk by chunk.
 //!
 //! A chunk comes from its data shard. Without that, its whole row is decoded, and supplies the row's
-//! other chunks too.
+//! other chunks too while the node has room to cache it.
 
 use super::{StripeLocation, StripeReader};
 use crate::TransferMeter;
@@ -12,7 +12,7 @@ use hashfold_store::ChunkHashes;
 use parking_lot::Mutex;
 use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
-use tokio::sync::OnceCell;
+use tokio::sync::{OnceCell, OwnedSemaphorePermit};
 
 /// The read-ahead of a download seldom spans more rows at once.
 const MAX_ROW_COUNT: usize = 4;
@@ -20,11 +20,19 @@ const MAX_ROW_COUNT: usize = 4;
 /// `None` if too few shards were readable.
 type DecodedRow = OnceCell<Option<Vec<Bytes>>>;
 
+struct CachedRow {
+    row: u64,
+    chunks: Arc<DecodedRow>,
+    /// The row is removed after as many reads as it has chunks.
+    read_count: usize,
+    permit: OwnedSemaphorePermit,
+}
+
 pub struct StripeSource {
     pub location: StripeLocation,
     reader: OnceLock<StripeReader>,
     /// The rows that were decoded last, oldest first.
-    rows: Mutex<VecDeque<(u64, Arc<DecodedRow>)>>,
+    rows: Mutex<VecDeque<CachedRow>>,
 }
 
 impl StripeSource {
@@ -63,8 +71,12 @@ impl StripeSource {
         let data_count = u64::from(self.location.stripe.code.data_count);
         let row = index / data_count;
         let is_degraded = || (0..data_count).any(|i| self.find_shard_node(state, i).is_none());
-        let is_decoded = self.rows.lock().iter().any(|(other, _)| *other == row);
-        if !(is_decoded || needs_row && is_degraded())
+        let is_cached = self.rows.lock().iter().any(|cached| cached.row == row);
+        let mut decoded_row = None;
+        if is_cached || needs_row && is_degraded() {
+            decoded_row = self.open_row(state, row);
+        }
+        if decoded_row.is_none()
             && let Some(chunk) = state.read_data_chunk(reader, index, meter).await
         {
             return Some(chunk);
@@ -73,21 +85,26 @@ impl StripeSource {
             let _permit = state.stripes.reading_permits.acquire().await;
             state.read_row(reader, row, meter).await
         };
-        let decoded_row = self.open_row(row);
-        let chunks = decoded_row.get_or_init(decode_row).await.as_ref();
-        chunks?.get((index % data_count) as usize).cloned()
+        let decoded_row = decoded_row.or_else(|| self.open_row(state, row)).unwrap_or_default();
+        let chunks = decoded_row.get_or_init(decode_row).await.as_ref()?;
+        self.rows.lock().retain_mut(|cached| {
+            cached.read_count += usize::from(cached.row == row);
+            cached.row != row || cached.read_count < chunks.len()
+        });
+        chunks.get((index % data_count) as usize).cloned()
     }
 
-    fn open_row(&self, row: u64) -> Arc<DecodedRow> {
+    /// Returns `None` if other downloads hold all of the node's cached rows.
+    fn open_row(&self, state: &State, row: u64) -> Option<Arc<DecodedRow>> {
         let mut rows = self.rows.lock();
-        if let Some((_, decoded_row)) = rows.iter().find(|(other, _)| *other == row) {
-            return decoded_row.clone();
+        if let Some(cached) = rows.iter().find(|cached| cached.row == row) {
+            return Some(cached.chunks.clone());
         }
-        if rows.len() == MAX_ROW_COUNT {
-            rows.pop_front();
-        }
-        let decoded_row = Arc::<DecodedRow>::default();
-        rows.push_back((row, decoded_row.clone()));
-        decoded_row
+        let permits = (rows.len() < MAX_ROW_COUNT).then_some(&state.stripes.cached_row_permits);
+        let permit = (permits.and_then(|permits| permits.clone().try_acquire_owned().ok()))
+            .or_else(|| rows.pop_front().map(|oldest| oldest.permit))?;
+        let chunks = Arc::<DecodedRow>::default();
+        rows.push_back(CachedRow { row, chunks: chunks.clone(), read_count: 0, permit });
+        Some(chunks)
     }
 }

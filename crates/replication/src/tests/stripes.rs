@@ -9,6 +9,8 @@ mod repair;
 use super::cluster::*;
 use crate::objects::ObjectRecord;
 use crate::records::TableId;
+use crate::stripes::MAX_CACHED_ROW_COUNT;
+use crate::{Caching, ReadPredictor};
 use crate::{ExpectedBlob, Grant, PolicySource, ReplicationOptions, StoreError, TransferMeter};
 use bytes::Bytes;
 use futures::{StreamExt, future::join_all, stream};
@@ -404,6 +406,35 @@ async fn a_read_from_a_slow_forwarder_turns_to_the_shards() {
     };
     let ((), elapsed) = futures::join!(cluster.assert_fetchable(others[0], &blob), read_later);
     assert!(elapsed < Duration::from_secs(3), "{elapsed:?} of simulated time");
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_decoded_rows_of_all_downloads_share_one_limit() {
+    let (cluster, mut blobs) = (start_cluster(17), Vec::new());
+    for seed in 0..MAX_CACHED_ROW_COUNT as u64 + 3 {
+        let blob = cluster.upload_blob(seed, 12 << 20).await;
+        cluster.evict_blob(&blob);
+        blobs.push(blob);
+    }
+    let holders = cluster.list_shard_holders(&blobs[0]);
+    assert!(blobs.iter().all(|blob| cluster.list_shard_holders(blob) == holders));
+    cluster.crash_node(holders[1]);
+    let replication = cluster.get_replication((0..17).find(|n| !holders.contains(n)).unwrap());
+    let (mut readers, mut cached_row_count) = (Vec::new(), 0);
+    for blob in &blobs {
+        let (location, meter) = (create_location(blob, &[]), TransferMeter::default());
+        let predictor = ReadPredictor::without_speculation(blob.handle().size);
+        let mut reader = replication.open_blob(&location, Caching::Never, predictor, &meter);
+        let mut byte_counts = Vec::new();
+        for index in [1, 5] {
+            let chunk = reader.read(index * CHUNK_BYTES, 1).await.unwrap();
+            assert!(chunk == blob.get_chunk(index), "index = {index}");
+            byte_counts.push(meter.get_byte_count());
+        }
+        cached_row_count += usize::from(byte_counts[0] == byte_counts[1]);
+        readers.push(reader);
+    }
+    assert_eq!(cached_row_count, MAX_CACHED_ROW_COUNT);
 }
 
 #[tokio::test(start_paused = true)]
