@@ -78,7 +78,7 @@ fn every_shape_matches_the_native_evaluation() {
         ("broadcast --steps 200 --input-size 20MiB", 200),
         ("broadcast --steps 20 --input-size 3MiB --work 10", 20),
         ("broadcast --steps 20 --input-size 3MiB --read-all", 20),
-        ("all-to-all --splits 12 --merges 5 --concatenate", 17),
+        ("all-to-all --splits 12 --merges 4 --concatenate", 16),
         ("all-to-all --splits 10 --merges 5", 15),
     ] {
         let records = cluster.run_bench(arguments);

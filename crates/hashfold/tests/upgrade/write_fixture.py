@@ -183,7 +183,7 @@ class FixtureWriter:
         self.add_query(f"{name}-revoked", "jobs", status=2)
 
     def write_refs_and_shares(self, name: str) -> None:
-        """Gives the tenant `name`-owner refs and limits, and shares its jobs with `name`-recipient."""
+        """Gives `name`-owner refs and limits, and shares its jobs with `name`-recipient."""
         owner, recipient = f"{name}-owner", f"{name}-recipient"
         for tenant in [owner, recipient]:
             self.create_token(tenant, tenant, "submitter")
