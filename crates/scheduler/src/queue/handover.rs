@@ -27,9 +27,6 @@ const CHEAP_TRANSFER_DIVISOR: u32 = 4;
 /// Sending an input takes its source about as long as receiving it. If that exceeds the step's time, the
 /// handover only adds work to the cluster. The step must then wait this many times as long as its transfer.
 const COSTLY_TRANSFER_FACTOR: u32 = 32;
-/// The bytes that only the busy worker can send count this many times in that comparison, since the
-/// handover must relieve it of far more than it adds.
-const OWN_TRANSFER_FACTOR: u32 = 4;
 /// It must also wait this many round trips, since loaded nodes answer far later than idle ones.
 const COSTLY_TRANSFER_ROUND_TRIPS: u32 = 64;
 /// A step that has run for this long is not merely delayed by the node's messages.
@@ -217,13 +214,8 @@ impl<D: QueueData> Queue<D> {
         self.shared.now - self.shared.last_start + step_time * half_step_count / (2 * slot_count)
     }
 
-    /// How long a step must wait to leave inputs whose transfer takes `transfer_time`, of which this
-    /// worker sends for `sending_time`.
-    fn compute_min_wait(
-        &self,
-        (transfer_time, sending_time): (Duration, Duration),
-        step_time: Duration,
-    ) -> Duration {
+    /// How long a step must wait to leave inputs whose transfer takes `transfer_time`.
+    fn compute_min_wait(&self, transfer_time: Duration, step_time: Duration) -> Duration {
         let min_wait = COSTLY_TRANSFER_ROUND_TRIPS * self.balancer.round_trip();
         // A running step may be far longer than the earlier ones, if there were any.
         let mut blocked_time = min_wait.max(transfer_time);
@@ -232,8 +224,7 @@ impl<D: QueueData> Queue<D> {
             blocked_time = blocked_time.max(delay.min(MAX_BLOCKED_TIME));
         }
         let is_blocked = self.shared.now - self.shared.last_start >= blocked_time;
-        let cost = transfer_time.max(sending_time.saturating_mul(OWN_TRANSFER_FACTOR));
-        match is_blocked || cost <= step_time {
+        match is_blocked || transfer_time <= step_time {
             true => Duration::ZERO,
             false => min_wait.max(transfer_time.saturating_mul(COSTLY_TRANSFER_FACTOR)),
         }
@@ -307,8 +298,7 @@ impl<D: QueueData> Queue<D> {
                 .predict_transfer(total_bytes)
                 .saturating_add(self.balancer.get_handover_time());
             if has_data && !is_copy && missing_bytes > MIN_LISTED_SHARED_BYTES {
-                let times = (transfer_time, receiver.predict_transfer(sent_bytes));
-                delay = delay.max(self.compute_min_wait(times, run.step_time));
+                delay = delay.max(self.compute_min_wait(transfer_time, run.step_time));
             }
             if !is_copy {
                 delay = delay.max(self.balancer.compute_short_step_wait(run.step_time));
