@@ -101,6 +101,8 @@ Start with [the main design decisions](design.md). [Assumptions](assumptions.md)
 - [The reproduction scripts and the broken builds](final-check.md), with every failure and its cause, and [the check after the later fixes](check-after-later-fixes.md).
 - [The unreleased work of `02806574`](unreleased-work.md): its promises, open bugs, limits and incomplete features.
 - [Seeds that failed on earlier commits](failing-seeds.md), and their causes.
+- Independent checks of [downloads](download-check.md), [results](results-check.md), [uploads](upload-check.md), [backups](backup-check.md), [divergences and the dashboard](cluster-check.md),
+  [readers and the array planner](arrays-check.md), and [functions and templates](functions-and-templates-check.md).
 - [The history check](history-check.md), and [checks of retention, operations and bills](retention-checks.md).
 
 ## Measurements

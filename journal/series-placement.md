@@ -33,3 +33,16 @@ The cap bounds the loss of a small graph of short steps, which has the cluster t
 
 **Files without a graph.** `put` cut its files into 16 runs for each node, which for 2,000 files of 64 MB on 96 nodes is two files a run. A run now has up to 16 files or 1 GiB, within a node's share.
 That case has runs of 11 files, so most steps that read eight neighbours find them on one or two nodes.
+
+## Handovers
+
+A home that loses 60% of its time should give away steps without sending much (`handovers-load-the-busy-home`). Since the single download, the stored inputs of such steps come from
+their shards. The home still sends 23 to 30 MB in a job, and the other nodes 1 to 6 MB. A trace shows what: single regridding steps leave with their decoded input of 3.25 MB, and regional
+means with two fields of 0.8 MB. Each takes less time than sending its input does. `choose_steps` compares a transfer with the *mean* time of the run's steps, which the decoding of 13 MB dominates.
+
+| change | result |
+| --- | --- |
+| Steps whose inputs other nodes supply go first, and take their successors along whatever shared stored inputs those read. | Kept, by reasoning and a unit test. It was not timed alone. It does not help once the home has only intermediates left. |
+| The bytes that only the busy worker can send count four times. | Rejected. The script's home sent as much as before, and scheduling seed 39 left 12 steps beside idle slots. |
+
+The script still fails. The queue needs a time for each kind of step, or for each byte that a step reads, and should move a whole series rather than its single steps.

@@ -191,7 +191,8 @@ class FixtureWriter:
         self.run_command(None, "tenant", "set-quotas", owner, *limits)
         write_file(f"{owner}/script", f"{owner} script")
         options = ["--attach", f"{owner}/script", "--label", name, "--priority", "high"]
-        jobs, results = {}, {}
+        jobs: dict[str, str] = {}
+        results = {}
         for kind in ["shared", "deferred", "unshared", "released"]:
             step = create_step("step", f"sum {len(name)}000 {len(kind) + len(jobs) * 10}")
             path = write_graph(f"{owner}-{kind}", step)
