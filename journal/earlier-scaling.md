@@ -1,6 +1,6 @@
 # Scaling with the first scheduler
 
-These figures date from the release e766293 or before. [The manual](../docs/performance.md#many-machines) has the current ones.
+These figures date from the release e766293 or before. [The manual](../docs/performance.md#many-small-machines) has the current ones.
 
 On 1,000 one-core machines, the nightly graph of 200,000 steps over 300 GB takes 6.6 to 21 s, against a
 target of 4.2 s. With heavy steps, slots are 83% to 85% busy, and the job finishes with the right answers

@@ -81,7 +81,7 @@ On 240 machines: how do fresh clusters of this release and of c489607 compare wh
 ## The final runs
 
 The commit was 567965ae, every answer was checked, and the two clusters took 160 core-hours. The pool refused 1,000 machines for the third time.
-[The manual](../docs/performance.md#many-machines) has the times. They measure all changes together, and clusters differ by more than most changes gain:
+[The manual](../docs/performance.md#many-small-machines) has the times. They measure all changes together, and clusters differ by more than most changes gain:
 c489607 uploaded 72 GB in 79 to 95 s here and in 147 s earlier, and the long job took 26 s instead of 40 s.
 
 **On 240 machines** the two commits alternated three times, each time with empty disks and the same inputs.

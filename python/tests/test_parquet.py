@@ -242,3 +242,14 @@ def test_schema_that_contradicts_the_level_histograms_is_refused(tmp_path: Path)
     program = "import sys, hashfold; hashfold.open_dataset(sys.argv[1])"
     process = subprocess.run([sys.executable, "-c", program, path], capture_output=True, text=True)
     assert process.returncode == 1 and "InvalidInputError" in process.stderr
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="other values are decoded")
+def test_page_with_a_damaged_length_of_its_levels_is_refused(tmp_path: Path) -> None:
+    """The header declares two bytes of repetition levels, which the flat column does not have."""
+    values, path = [float(index) if index % 3 else None for index in range(24)], tmp_path / "a"
+    options = {"compression": "none", "data_page_version": "2.0", "use_dictionary": False}
+    pq.write_table(pa.table({"t": values}), path, write_statistics=False, **options)
+    path.write_bytes(path.read_bytes().replace(b"\x15\x08\x15\x00\x12", b"\x15\x08\x15\x04\x12"))
+    with pytest.raises(hashfold.HashfoldError):
+        hashfold.open_dataset(path).compute()
