@@ -85,8 +85,9 @@ On one idle machine, ca8a570d and 56dce4ec alternated three times, with 16 cores
 | Its upload, s | 10.5, 10.8, 11.2 | 10.8, 11.5, 11.6 |
 | A one-step job directly after that, p50, ms | 5.1, 5.5, 5.4 | 5.7, 6.3, 6.3 |
 
-The one-step job was 17% slower there. In 1,000 such jobs on fresh clusters, both commits sent the same messages, made the same log entries, and wrote the same bytes, within a few percent.
-So the disk's state after the previous case may be the cause. That is not established.
+**The one-step job seems slower on one machine, and the cause is unknown.** Timed alone on another idle machine, in eight alternating runs of 1,000 jobs, its p50 was 6.7 to 8.4 ms on ca8a570d,
+with a median of 7.5, and 6.4 to 8.7 ms on 07ea98e3, with a median of 8.2. It was slower in seven of the eight pairs. Both commits send the same messages, make the same log entries,
+and write the same bytes for such a job, within a few percent.
 
 ## What stands in the way
 
